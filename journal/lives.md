@@ -71,5 +71,5 @@ A frame is 34 bytes longer. Its effect on throughput was not measured.
 
 - [Old folders of a moved cluster](bugs/old-folders-of-moved-cluster.md), and clones of a majority at the same addresses.
 - A process can still exit without a twin. That takes an earlier process with a higher start, which one peer took and nobody else heard of, and an old disk with a clock that is behind. A restart cures it.
-- If only a rebooted peer recalls such a life, the node does not exit, and the two do not hear each other until it is restarted.
+- If only a rebooted peer recalls such a life, the node does not exit, and the two do not hear each other. If that leaves it with no leader, it [gives way](bugs/stale-boot-note-stops-the-cluster.md).
 - A Java client learns the epoch in a node's hello. One that connected before a restore finished has it only once it connects again.

@@ -25,7 +25,7 @@ A lane keeps 65,536 tombstones, and then moves the older half into a Bloom filte
 Nothing changes before a lane has dropped 65,536 replicas. The rest is calculated, or from reading the code.
 
 - The filter passes a new range by mistake for one in 200,000 after 100,000 forgotten groups, and one in 50 after a million. That matters only beside faults like those of that seed.
-- A forgotten tombstone no longer stops two old disks that return together, or an operator who vouches for one. A single one waits, and may have to be emptied.
+- An old disk that asks about a forgotten group [waits](bugs/old-disks-revive-a-forgotten-range.md), and may have to be emptied.
 - A peer that last heard from this node 32,768 drops ago can make it take its own disk for old. That costs a warning and one more recovery.
 
 ## Seeds

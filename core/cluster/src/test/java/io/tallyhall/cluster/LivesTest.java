@@ -87,6 +87,27 @@ class LivesTest {
   }
 
   @Test
+  void aStaleBootNoteGivesWayToALifeThatOnlyRebootedPeersRecall() {
+    MemoryNotes firstMachine = new MemoryNotes();
+    first.notes = firstMachine;
+    start();
+    first.kill();
+    MemoryDisk leftBehind = first.disk.copy();
+    first.notes = null;
+    cluster.startAll().run(3_000);
+    Life later = lifeOf(first);
+
+    cluster.nodes.forEach(TestNode::kill);
+    first.disk = leftBehind;
+    first.notes = firstMachine;
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(30_000);
+
+    assertThat(cluster.nodes).allMatch(TestNode::isReady);
+    assertThat(lifeOf(first).isAfter(later)).isTrue();
+  }
+
+  @Test
   void anOldDiskWithASlowClockOvertakesItsOwnPastWithoutARestart() {
     start();
     MemoryDisk old = first.disk.copy();

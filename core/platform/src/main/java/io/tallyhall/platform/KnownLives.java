@@ -31,4 +31,10 @@ public interface KnownLives {
 
   /** True until a peer is found to have this node's history, and while that is disputed. */
   boolean mayBeFromATrial();
+
+  /**
+   * Whether all peers run and have this node's history, and still no replica here has a leader.
+   * That must have held at every call for many seconds.
+   */
+  boolean isShunned();
 }

@@ -56,14 +56,34 @@ class ForgottenGroupsTest {
     c.kill();
     c.restore(old);
     c.start();
-    for (int i = 0; i < 300; i++) {
-      cluster.run(100);
-      assertThat(cluster.founders())
-          .noneMatch(node -> node.host().view(RANGE) != null && node.view(RANGE).serving());
-    }
+    assertNoFounderLeads(RANGE);
 
     cluster.heal();
     cluster.assertComplete(c);
+  }
+
+  @Test
+  void twoOldDisksCannotReviveARangeWithAFormerVoterThatHasForgottenThemAll() throws IOException {
+    long merged = cluster.split(RANGE, 10_000);
+    cluster.run(2_000);
+    Map<String, byte[]> oldB = b.backUp();
+    Map<String, byte[]> oldC = c.backUp();
+    for (long group : List.of(RANGE, merged)) {
+      cluster.move(group, b, cluster.node(4));
+      cluster.move(group, c, cluster.node(5));
+    }
+    merge(RANGE, merged);
+    splitAndMerge(RANGE, 4);
+
+    cluster.loses = packet -> packet.from() > 3 != packet.to() > 3;
+    b.kill();
+    c.kill();
+    b.restore(oldB);
+    c.restore(oldC);
+    b.start();
+    c.start();
+
+    assertNoFounderLeads(merged);
   }
 
   @Test
@@ -80,13 +100,24 @@ class ForgottenGroupsTest {
     cluster.assertComplete(a);
   }
 
+  private void assertNoFounderLeads(long group) {
+    for (int i = 0; i < 300; i++) {
+      cluster.run(100);
+      assertThat(cluster.founders())
+          .noneMatch(node -> node.host().view(group) != null && node.view(group).serving());
+    }
+  }
+
   private void splitAndMerge(long left, int times) {
     for (int i = 0; i < times; i++) {
-      long right = cluster.split(left, 10_000);
-      cluster.lead(left, host -> host.merges().seal(left, right));
-      cluster.lead(left, host -> host.merges().absorb(left, right));
-      cluster.await("the merge", () -> cluster.groupAt(10_000).isEmpty());
+      merge(left, cluster.split(left, 10_000));
     }
     cluster.run(5_000);
+  }
+
+  private void merge(long left, long right) {
+    cluster.lead(left, host -> host.merges().seal(left, right));
+    cluster.lead(left, host -> host.merges().absorb(left, right));
+    cluster.await("the merge", () -> cluster.groupAt(10_000).isEmpty());
   }
 }

@@ -174,10 +174,13 @@ public final class Identity {
     return new AdminReply.Vouched(done, List.of(), List.of());
   }
 
-  /** A folder from a trial recalls later lives too, which must not stop a node that counts. */
+  /**
+   * A folder from a trial recalls later lives too, which must not stop a node that counts. But
+   * beside such a folder, the real nodes would elect a leader.
+   */
   private void outrankedBy(Known told) {
     Life later = told.life();
-    if (told.recalled() && life.counts()) {
+    if (told.recalled() && life.counts() && !life.isShunned()) {
       return;
     }
     if (later.place() == book.self().place()) {

@@ -77,6 +77,10 @@ final class OwnLife {
     return host().anyReplicaCounts();
   }
 
+  boolean isShunned() {
+    return host().lives().isShunned();
+  }
+
   /** The next start begins another. */
   void end() {
     host().endLineage();

@@ -54,6 +54,11 @@ final class MemoryLives implements KnownLives {
   }
 
   @Override
+  public boolean isShunned() {
+    return false;
+  }
+
+  @Override
   public long changes() {
     return changes;
   }

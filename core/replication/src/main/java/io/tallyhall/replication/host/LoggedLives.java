@@ -1,6 +1,7 @@
 package io.tallyhall.replication.host;
 
 import io.tallyhall.platform.KnownLives;
+import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.ReplicaRegistry;
 import io.tallyhall.replication.persistence.ReplicaLog;
@@ -19,14 +20,23 @@ final class LoggedLives implements KnownLives {
   /** No lineage has this number. */
   private static final long RECALLED = 0;
 
+  /** Longer than the longest timeout of an election. */
+  private static final long SHUNNED_AFTER_MILLIS = 10_000;
+
   private record Row(Known known, long ticket) {}
 
+  private final HostContext host;
   private final ReplicaLog log;
   private final ReplicaRegistry replicas;
   private final LinkedHashMap<Long, Row> rows = new LinkedHashMap<>(64, 0.75f, true);
   private long changes;
+  private long shunnedSinceNanos;
+  private long lookedNanos;
 
   LoggedLives(HostContext host, ReplicaRegistry replicas, Collection<LifeKnown> stored) {
+    this.host = host;
+    this.shunnedSinceNanos = host.nanos();
+    this.lookedNanos = host.nanos();
     this.log = host.replicaLog();
     this.replicas = replicas;
     for (LifeKnown row : stored) {
@@ -87,6 +97,17 @@ final class LoggedLives implements KnownLives {
   @Override
   public boolean mayBeFromATrial() {
     return replicas.histories().mayBeFromATrial();
+  }
+
+  @Override
+  public boolean isShunned() {
+    if (host.hasPassed(SHUNNED_AFTER_MILLIS / 2, lookedNanos)
+        || replicas.any(replica -> replica.raft().leader() != Raft.NOBODY)
+        || !replicas.histories().allMembersHaveJustAgreed()) {
+      shunnedSinceNanos = host.nanos();
+    }
+    lookedNanos = host.nanos();
+    return host.hasPassed(SHUNNED_AFTER_MILLIS, shunnedSinceNanos);
   }
 
   @Override

@@ -63,6 +63,7 @@ public final class HistoryCheck {
 
     long heardTick;
     long askedTick = NEVER;
+    long answeredTick = NEVER;
 
     boolean isRival() {
       return !conflicts.isEmpty() || !disowned.isEmpty();
@@ -152,6 +153,10 @@ public final class HistoryCheck {
     peers.values().forEach(this::heedOtherLanes);
   }
 
+  boolean sharesAGroupWith(long node) {
+    return members.contains(node);
+  }
+
   /** The identities of that peer's node, once it has answered. */
   List<Long> lanesOf(long node) {
     Peer peer = peers.get(node);
@@ -221,6 +226,14 @@ public final class HistoryCheck {
   /** True until a member is found to share this node's history, and while that is disputed. */
   public boolean mayBeFromATrial() {
     return hasADispute() || (!members.isEmpty() && members.stream().noneMatch(this::accepts));
+  }
+
+  /** Asks them again, since one may have restarted on another folder. */
+  public boolean allMembersHaveJustAgreed() {
+    members.forEach(node -> ask(node, peer(node), PATIENCE));
+    long since = tick - 3L * PATIENCE * ticksPerQuestion;
+    return !members.isEmpty()
+        && members.stream().allMatch(node -> peer(node).answeredTick >= since && accepts(node));
   }
 
   /** That node leads with a log that contradicts a commit here. It may merely be deposed. */
@@ -319,6 +332,7 @@ public final class HistoryCheck {
       peer.disowned.clear();
     }
     peer.answered = answer.number();
+    peer.answeredTick = tick;
     peer.run = answer.run();
     peer.lanes = answer.lanes();
     answer.refuted().stream().filter(this::isCommitted).forEach(c -> peer.conflicts.add(c.group()));

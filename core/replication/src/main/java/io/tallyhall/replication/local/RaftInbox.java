@@ -45,6 +45,9 @@ public final class RaftInbox implements Peers.Listener {
       return;
     }
     LocalReplica replica = replicas.get(envelope.group());
+    if (message instanceof Message.Question && mayLackATombstoneFor(from, envelope.group())) {
+      return;
+    }
     if (message.unwrapped() instanceof Message.Append append
         && !append.entries().isEmpty()
         && !host.room().takesEntries(replica)) {
@@ -55,6 +58,19 @@ public final class RaftInbox implements Peers.Listener {
     } else if (!replicas.absorbed().answers(from, envelope)) {
       receiveForNoReplica(envelope, new EarlyMessages.Held(from, message, length));
     }
+  }
+
+  /**
+   * A blank answer would let old disks revive a group that has ended or moved. An asker that still
+   * shares a group with this node may ask about a split that this one missed, and {@link
+   * DiskWitness} shows its age.
+   */
+  private boolean mayLackATombstoneFor(long asker, long group) {
+    LocalReplica replica = replicas.get(group);
+    return (replica == null || replica.isOnlyAskedAbout())
+        && replicas.removedBy(group).equals(Membership.NONE)
+        && replicas.mayBeForgotten(group, null)
+        && !replicas.histories().sharesAGroupWith(asker);
   }
 
   private void receiveForNoReplica(RaftEnvelope envelope, EarlyMessages.Held held) {

@@ -363,7 +363,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   /** Such a replica recovers as on a damaged disk, so a majority of them elects nobody. */
-  private boolean mayBeForgotten(long group, @Nullable AppliedState state) {
+  boolean mayBeForgotten(long group, @Nullable AppliedState state) {
     return state == null && tombstones.mayHaveForgotten(group);
   }
 
