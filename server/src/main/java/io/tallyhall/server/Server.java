@@ -246,8 +246,7 @@ public final class Server {
     Tuning tuning =
         Tuning.DEFAULTS
             .mergingAfter(settings.mergeAfter().toMillis())
-            .within(heapBytes / threads.size(), settings.indexMemoryBytes())
-            .sharingADisk(threads.size());
+            .within(heapBytes / threads.size(), settings.indexMemoryBytes());
     List<Lanes.Seat> seats = new ArrayList<>();
     for (DecisionThread thread : threads) {
       seats.add(new Lanes.Seat(environment(seats.size(), thread), tuning, thread::execute));

@@ -64,11 +64,6 @@ public record Tuning(
     return with(storage, replication, placement.mergingAfter(millis));
   }
 
-  /** Each of that many lanes needs its own reserve on the one disk. */
-  public Tuning sharingADisk(int lanes) {
-    return with(storage.withReserveBytes(storage.reserveBytes() * lanes), replication, placement);
-  }
-
   /** With buffers that fit the heap, and that much memory outside it for the records' filters. */
   public Tuning within(long heapBytes, long indexMemoryBytes) {
     return with(

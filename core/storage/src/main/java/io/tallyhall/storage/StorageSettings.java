@@ -2,13 +2,15 @@ package io.tallyhall.storage;
 
 /**
  * Sizes of the log and the record store. Tests shrink them, so that a few records reach every path.
+ * They are each lane's own, except those that name the node.
  *
  * @param minSegmentBytes a log segment on an idle node
  * @param maxSegmentBytes a log segment on a busy node
  * @param tableRecords the recent table is sealed at this many records, at most 2^20 - 1
  * @param blockBytes what one look-up reads from disk; an exported chunk is 16 blocks
- * @param memoryBytes the most that filters and indexes may take
- * @param reserveBytes free disk below which new decisions are refused
+ * @param memoryBytes the most that the filters and indexes of all a node's lanes may take
+ * @param reserveBytes the node's free disk below which new decisions are refused, whatever its
+ *     lanes
  * @param waitingLogBytes unwritten log beyond which a node takes no more entries
  */
 public record StorageSettings(
@@ -56,17 +58,6 @@ public record StorageSettings(
         memoryBytes,
         reserveBytes,
         Math.min(waitingLogBytes, heapBytes / 32));
-  }
-
-  public StorageSettings withReserveBytes(long bytes) {
-    return new StorageSettings(
-        minSegmentBytes,
-        maxSegmentBytes,
-        tableRecords,
-        blockBytes,
-        memoryBytes,
-        bytes,
-        waitingLogBytes);
   }
 
   public StorageSettings withMemoryBytes(long bytes) {
