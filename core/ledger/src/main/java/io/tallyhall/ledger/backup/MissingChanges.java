@@ -85,7 +85,8 @@ final class MissingChanges {
       TimedChange change = clocks.timed(line);
       if (isOfAPurgedLife(change)) {
         continue;
-      } else if (change.throughMs() < clocks.restoredAtMs) {
+      }
+      if (change.throughMs() < clocks.restoredAtMs) {
         // That restore made it or undid it, and its version may have been given out again.
         superseded.add(change);
       } else {

@@ -96,9 +96,7 @@ public final class OnlyVoters {
     if (file.content().admission() == null || file.content().kind() != null) {
       return false;
     }
-    Stream<Long> met =
-        Stream.concat(file.content().others().stream(), book.membersHeard().stream())
-            .map(Member::id);
+    Stream<Long> met = othersMet().map(Member::id);
     long others =
         Stream.concat(met, replicas.peers().stream())
             .filter(id -> id != book.selfId())
@@ -114,9 +112,7 @@ public final class OnlyVoters {
       return "this data folder is an old copy: put the newest one back or start the other nodes. If they are lost for good, salvage";
     }
     List<String> met =
-        Stream.concat(Stream.of(book.self()), file.content().others().stream())
-            .map(Member::peer)
-            .toList();
+        Stream.concat(Stream.of(book.self()), othersMet()).map(Member::peer).toList();
     List<String> strangers = seeds.stream().filter(seed -> !met.contains(seed)).toList();
     return strangers.isEmpty()
         ? null
@@ -133,6 +129,10 @@ public final class OnlyVoters {
   /** Whether ranges here wait for the cluster's kind to be settled. */
   public boolean awaitsInit() {
     return mayBecomeSingle() && replicas.all().stream().anyMatch(this::waitsFor);
+  }
+
+  private Stream<Member> othersMet() {
+    return Stream.concat(file.content().others().stream(), book.membersHeard().stream());
   }
 
   private boolean isSingle() {
