@@ -114,7 +114,10 @@ public final class OnlyVoters {
     List<String> met =
         Stream.concat(Stream.of(book.self()), othersMet()).map(Member::peer).toList();
     List<String> strangers = seeds.stream().filter(seed -> !met.contains(seed)).toList();
+    // The folder of an early release does not list the other node of its pair.
     return strangers.isEmpty()
+            || Stream.concat(met.stream(), seeds.stream()).distinct().count()
+                < ClusterKind.FEWEST_REPLICATED
         ? null
         : "this data folder has never met its seeds %s, so it may be an old copy: start those nodes or, if they never joined, take them out of the seeds"
             .formatted(String.join(", ", strangers));
