@@ -17,3 +17,4 @@ Reading the other paths found a second case. The sole holder of a workspace judg
 **Tests.** Three cases in `ReportTest`: a split between the two commands, a silent holder, and a backlog of expired holds. An older case asserted the guess, and now asserts `unknown` and then the true refusal.
 
 The audit judges each refused growth as it does a denial. The answer names no limit, so one of the hold's limits must have lacked the amount, unless a limit may have been put since.
+My first rule forgot that a meter may have lost its last limit, where a reserve is refused too. Seed 8200104 with `--lanes 0.5` showed that.

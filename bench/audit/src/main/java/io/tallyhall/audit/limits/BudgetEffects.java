@@ -258,7 +258,9 @@ public final class BudgetEffects {
     }
   }
 
-  /** A limit that may have been put since the hold is reason enough to refuse. */
+  /**
+   * A limit that was put since the hold, or a meter left without one, is reason enough to refuse.
+   */
   private void refusedGrowth(
       AuditedWorkspace workspace, KeyOutcome key, Reports reports, long heldAtMs, Exchange report) {
     Amounts size = reports.sureSize(report.start());
@@ -273,6 +275,13 @@ public final class BudgetEffects {
         return;
       } else if (changes.mayExist(key.askedAt, key.decisionSeenAt)) {
         limits.add(limit);
+      }
+    }
+    for (String meter : size.toMap().keySet()) {
+      if (limits.stream()
+          .filter(limit -> limit.spec().meter().equals(meter))
+          .noneMatch(limit -> limit.changes().mustExist(report.start(), report.end()))) {
+        return;
       }
     }
     Amounts more = report.decide().growTo().beyond(size);
