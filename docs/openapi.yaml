@@ -1553,6 +1553,7 @@ components:
       properties:
         requests: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/BatchItem" } }
     PutLimit:
+      description: An option that is left out keeps its value.
       type: object
       description: >-
         The meter defaults to the name, and the zone to the anchor's offset or else UTC. Without
@@ -1564,7 +1565,7 @@ components:
         period: { $ref: "#/components/schemas/Period" }
         meter: { $ref: "#/components/schemas/Name" }
         time_zone: { type: string }
-        anchor: { $ref: "#/components/schemas/Instant" }
+        anchor: { anyOf: [{ $ref: "#/components/schemas/Instant" }, { const: none }] }
         per: { $ref: "#/components/schemas/Per" }
         every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
@@ -1582,7 +1583,7 @@ components:
         period: { $ref: "#/components/schemas/Period" }
         meter: { $ref: "#/components/schemas/Name" }
         time_zone: { type: string }
-        anchor: { $ref: "#/components/schemas/Instant" }
+        anchor: { anyOf: [{ $ref: "#/components/schemas/Instant" }, { const: none }] }
         per: { $ref: "#/components/schemas/Per" }
         every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
@@ -1590,6 +1591,7 @@ components:
         alert_at: { $ref: "#/components/schemas/AlertAt" }
         rollover: { $ref: "#/components/schemas/Amount", description: "A period's unspent size becomes credit, up to this balance." }
     PutPlan:
+      description: An option that is left out keeps its value.
       type: object
       additionalProperties: false
       required: [limits]

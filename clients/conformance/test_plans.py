@@ -37,6 +37,18 @@ def test_a_grant_is_listed_and_taken_back(client: Driver, workspace: str) -> Non
     assert client("check", workspace, amounts={"tokens": 101})["status"] == "denied"
 
 
+def test_a_put_keeps_what_it_leaves_out(client: Driver, workspace: str) -> None:
+    def put(**options: object) -> tuple[object, object]:
+        answer = client("put_limit", workspace, name="saved", limit=5, period="month", **options)
+        (limit,) = answer.get("limits") or [answer]
+        return limit.get("rollover") or 0, limit.get("alert_at") or []
+
+    put(rollover=9, alert_at=[80])
+    assert put() == (9, [80])
+    assert put(rollover=0) == (0, [80])
+    assert put(alert_at=[]) == (0, [])
+
+
 def test_rollover_reaches_the_server(client: Driver, workspace: str) -> None:
     def put(period: str) -> object:
         limit = {"name": "saved", "limit": 5, "period": period, "rollover": 9}

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Field;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.ListSubjects;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Makes the scenarios' calls through the Java client. */
 final class Driver {
@@ -99,10 +101,11 @@ final class Driver {
         long[] percentages = fields.path("alert_at").valueStream().mapToLong(JsonNode::asLong).toArray();
         spec = spec.withSoft(fields.has("soft")).withAlertAt(percentages);
         long size = fields.path("limit").asLong();
+        Field[] given = Stream.of(Field.values()).filter(it -> fields.has(it.toString())).toArray(Field[]::new);
         yield json(
             fields.has("replace")
-                ? client.replaceLimit(workspace, name, spec, size)
-                : client.putLimit(workspace, name, spec, size));
+                ? client.replaceLimit(workspace, name, spec, size, given)
+                : client.putLimit(workspace, name, spec, size, given));
       }
       case "override_limit" -> {
         Long size = fields.hasNonNull("limit") ? fields.path("limit").asLong() : null;
@@ -271,6 +274,8 @@ case "grant" -> {
     if (answer instanceof Answer.Allowed allowed) {
       json.put("replayed", allowed.replayed());
       json.put("hold", allowed.hold() == null ? null : word(allowed.hold().state()));
+    } else if (answer instanceof Answer.Limit limit) {
+      json.put("rollover", limit.spec().extras().rollover()).putPOJO("alert_at", limit.spec().extras().alertAt());
     } else if (answer instanceof Answer.Denied denied) {
       json.put("subject", denied.subject()).put("member", denied.member());
     } else if (answer instanceof Answer.Subjects page) {

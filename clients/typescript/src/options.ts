@@ -89,6 +89,7 @@ export interface FeedOptions {
   pageSize?: number;
 }
 
+/** An option that is left out keeps its value. `rollover: 0` and `alertAt: []` turn those off. */
 export interface LimitOptions {
   limit: number;
   period: Period;
@@ -106,7 +107,7 @@ export interface LimitOptions {
   /** A period's unspent size becomes credit, up to this balance. */
   rollover?: number;
   timeZone?: string;
-  anchor?: Date;
+  anchor?: Date | "none";
   ifVersion?: number;
   /** Lets the other fields change too. */
   replace?: boolean;

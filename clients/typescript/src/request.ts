@@ -233,6 +233,9 @@ export function joinKeyOf({ op, body }: Call): string | undefined {
 
 function encode(name: Argument, value: unknown): unknown {
   const type = TYPES[name];
+  if (name === "anchor" && value === "none") {
+    return value;
+  }
   if (type === "Date") {
     if (tagOf(value) !== "Date" || Number.isNaN(Number(value))) {
       refuse(`${name} must be a valid Date, not ${show(value)}`);

@@ -243,17 +243,19 @@ class Calls(ABC, Generic[Result]):
         meter: str | None = None,
         per: Per | None = None,
         every: int | None = None,
-        sliding: bool = False,
-        soft: bool = False,
-        alert_at: Sequence[int] = (),
-        rollover: int = 0,
+        sliding: bool | None = None,
+        soft: bool | None = None,
+        alert_at: Sequence[int] | None = None,
+        rollover: int | None = None,
         time_zone: str | None = None,
-        anchor: datetime | None = None,
+        anchor: datetime | Literal["none"] | None = None,
         if_version: int | None = None,
         replace: bool = False,
         key: str | None = None,
     ) -> Result:
         """Creates a limit or changes its size. With `replace`, anything else may change too.
+
+        An option that is left out keeps its value. `rollover=0` and `alert_at=[]` turn those off.
 
         It takes effect once for the key. Without a key, one is made.
         """
@@ -263,12 +265,12 @@ class Calls(ABC, Generic[Result]):
             meter=meter,
             per=per,
             every=every,
-            sliding=sliding or None,
-            soft=soft or None,
-            alert_at=list(alert_at) or None,
-            rollover=rollover or None,
+            sliding=sliding,
+            soft=soft,
+            alert_at=None if alert_at is None else list(alert_at),
+            rollover=rollover,
             time_zone=time_zone,
-            anchor=_instant(anchor),
+            anchor=anchor if isinstance(anchor, str) else _instant(anchor),
             if_version=if_version,
             replace=replace or None,
         )
@@ -325,8 +327,8 @@ class Calls(ABC, Generic[Result]):
         name: str,
         limits: Mapping[str, Mapping[str, Any]],
         *,
-        default: bool = False,
-        itemise: bool = False,
+        default: bool | None = None,
+        itemise: bool | None = None,
         if_version: int | None = None,
         key: str | None = None,
     ) -> Result:

@@ -79,6 +79,10 @@ public record LimitSpec(
     this(meter, period, timeZone, anchorMs, Per.WORKSPACE);
   }
 
+  LimitSpec withMeter(String other) {
+    return new LimitSpec(other, period, timeZone, anchorMs, per, every, sliding, soft, extras);
+  }
+
   public LimitSpec withPer(Per level) {
     return new LimitSpec(meter, period, timeZone, anchorMs, level, every, sliding, soft, extras);
   }

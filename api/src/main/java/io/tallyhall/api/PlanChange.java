@@ -2,6 +2,11 @@ package io.tallyhall.api;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Puts, deletes or applies a plan; answered by its {@link PlanView}. */
 public record PlanChange(String plan, Action action, ChangeTerms terms)
@@ -14,10 +19,63 @@ public record PlanChange(String plan, Action action, ChangeTerms terms)
   /** What it does. */
   public sealed interface Action {}
 
-  /** The last plan that is put with {@code isDefault} is the one that new workspaces get. */
-  public record Put(Plan content, boolean isDefault) implements Action {
+  /**
+   * The last plan that is put with {@code isDefault} is the one that new workspaces get.
+   *
+   * @param omitted of the plan's own fields
+   * @param omittedOfLimits by name
+   */
+  public record Put(
+      Plan content, boolean isDefault, Omitted omitted, Map<String, Omitted> omittedOfLimits)
+      implements Action {
     public Put {
       Rules.check(!content.limits().isEmpty(), "limits must name at least one limit");
+      omittedOfLimits =
+          omittedOfLimits.entrySet().stream()
+              .filter(each -> !each.getValue().isEmpty())
+              .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    public Put(Plan content, boolean isDefault) {
+      this(content, isDefault, Omitted.NONE, Map.of());
+    }
+
+    /** It leaves out the options that the plan does not use, but for those to be turned off. */
+    public static Put ofWhatIsUsed(Plan content, boolean isDefault, Field... turnedOff) {
+      Omitted unused =
+          Omitted.where(
+              field ->
+                  (field == Field.ITEMISE && !content.itemise())
+                      || (field == Field.DEFAULT && !isDefault));
+      return new Put(
+          content,
+          isDefault,
+          unused.but(turnedOff),
+          content.limits().stream()
+              .collect(
+                  Collectors.toMap(PlanLimit::name, limit -> Omitted.unusedBy(limit, turnedOff))));
+    }
+
+    /** With the earlier plan's value for each field that is left out. */
+    public Put filledFrom(Plan earlier, boolean wasDefault) {
+      List<PlanLimit> limits =
+          content.limits().stream()
+              .map(
+                  limit -> {
+                    PlanLimit old = earlier.limit(limit.name());
+                    return old == null
+                        ? limit
+                        : limit.with(omittedOf(limit).fill(limit.spec(), old.spec()));
+                  })
+              .toList();
+      boolean itemise = omitted.has(Field.ITEMISE) ? earlier.itemise() : content.itemise();
+      return new Put(
+          new Plan(content.name(), limits, itemise, content.version()),
+          omitted.has(Field.DEFAULT) ? wasDefault : isDefault);
+    }
+
+    private Omitted omittedOf(PlanLimit limit) {
+      return omittedOfLimits.getOrDefault(limit.name(), Omitted.NONE);
     }
   }
 
@@ -70,6 +128,10 @@ public record PlanChange(String plan, Action action, ChangeTerms terms)
 
   public void write(ByteWriter out) {
     terms.write(writeContent(out));
+    if (action instanceof Put put && omitsFields()) {
+      put.omitted.write(out);
+      put.content.limits().forEach(limit -> put.omittedOf(limit).write(out));
+    }
   }
 
   public static PlanChange read(ByteReader in) {
@@ -77,6 +139,31 @@ public record PlanChange(String plan, Action action, ChangeTerms terms)
         in.string(),
         in.bool() ? new Put(Plan.read(in), in.bool()) : in.oneOf(Verb.values()),
         ChangeTerms.read(in));
+  }
+
+  @Override
+  public PlanChange withDefaults() {
+    return action instanceof Put put
+        ? new PlanChange(plan, new Put(put.content, put.isDefault), terms)
+        : this;
+  }
+
+  /** If so, {@link #write} adds which fields, and it needs a tag of its own. */
+  public boolean omitsFields() {
+    return !equals(withDefaults());
+  }
+
+  /** For one that {@link #omitsFields}. */
+  public static PlanChange readOmitting(ByteReader in) {
+    PlanChange whole = read(in);
+    if (!(whole.action instanceof Put put)) {
+      throw new MalformedException("only a PUT can leave fields out");
+    }
+    Omitted own = Omitted.read(in);
+    Map<String, Omitted> ofLimits = new HashMap<>();
+    put.content.limits().forEach(limit -> ofLimits.put(limit.name(), Omitted.read(in)));
+    return new PlanChange(
+        whole.plan, new Put(put.content, put.isDefault, own, ofLimits), whole.terms);
   }
 
   private ByteWriter writeContent(ByteWriter out) {

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 
 /** One limit of a {@link Plan}: what a PUT of it would give. */
 public record PlanLimit(String name, LimitSpec spec, long size) {
@@ -47,6 +48,24 @@ public record PlanLimit(String name, LimitSpec spec, long size) {
       fields.put("alert_at", spec.extras().alertAt());
     }
     return fields;
+  }
+
+  /** Such as "period month, not day", for each field that makes the other a different limit. */
+  public String differencesFrom(PlanLimit other) {
+    Map<String, Object> own = with(spec.identity()).toFields();
+    Map<String, Object> others = other.with(other.spec.identity()).toFields();
+    StringJoiner differences = new StringJoiner("; ");
+    if (spec.period() != other.spec.period()) {
+      differences.add("period %s, not %s".formatted(own.get("period"), others.get("period")));
+    }
+    for (Field field : Field.values()) {
+      Object has = own.getOrDefault(field.toString(), field.off());
+      Object wanted = others.getOrDefault(field.toString(), field.off());
+      if (!has.equals(wanted)) {
+        differences.add("%s %s, not %s".formatted(field, has, wanted));
+      }
+    }
+    return differences.toString();
   }
 
   void write(ByteWriter out) {

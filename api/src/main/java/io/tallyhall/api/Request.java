@@ -442,6 +442,11 @@ public sealed interface Request {
   /** A PUT or DELETE of a limit, an override, a whole workspace or a plan. */
   sealed interface LimitChange extends OnWorkspace
       permits PutLimit, DeleteLimit, SetOverride, ChangeTerms.Carrier {
+    /** With the default for each field that it has {@link Omitted}, as before cluster format 7. */
+    default LimitChange withDefaults() {
+      return this;
+    }
+
     String name();
 
     /** The same in every resend, so that a late copy cannot undo a later change. 0 for none. */
@@ -498,7 +503,8 @@ public sealed interface Request {
       long changeId,
       boolean replace,
       String key,
-      long ticket)
+      long ticket,
+      Omitted omitted)
       implements LimitChange {
     public PutLimit(
         String workspace,
@@ -509,7 +515,7 @@ public sealed interface Request {
         long changeId,
         boolean replace,
         String key) {
-      this(workspace, name, spec, size, ifVersion, changeId, replace, key, 0);
+      this(workspace, name, spec, size, ifVersion, changeId, replace, key, 0, Omitted.NONE);
     }
 
     public PutLimit(
@@ -532,7 +538,24 @@ public sealed interface Request {
     @Override
     public PutLimit withTicket(long newTicket) {
       return new PutLimit(
-          workspace, name, spec, size, ifVersion, changeId, replace, key, newTicket);
+          workspace, name, spec, size, ifVersion, changeId, replace, key, newTicket, omitted);
+    }
+
+    /** Those fields of the spec then only stand in for the limit's present values. */
+    public PutLimit omitting(Omitted fields) {
+      return new PutLimit(
+          workspace, name, spec, size, ifVersion, changeId, replace, key, ticket, fields);
+    }
+
+    /** The same change, with every field given. */
+    public PutLimit stating(LimitSpec whole) {
+      return new PutLimit(
+          workspace, name, whole, size, ifVersion, changeId, replace, key, ticket, Omitted.NONE);
+    }
+
+    @Override
+    public PutLimit withDefaults() {
+      return stating(spec);
     }
 
     public PlanLimit terms() {
@@ -540,7 +563,9 @@ public sealed interface Request {
     }
 
     public PutLimit replacing() {
-      PutLimit put = new PutLimit(workspace, name, spec, size, ifVersion, changeId, true, "");
+      PutLimit put =
+          new PutLimit(workspace, name, spec, size, ifVersion, changeId, true, "")
+              .omitting(omitted);
       return key.isEmpty() ? put : put.withKey(key);
     }
 
@@ -565,7 +590,8 @@ public sealed interface Request {
                   : spec.period(),
               spec.timeZone(),
               spec.anchorMs());
-      return new PutLimit(workspace, name, spec, size, ifVersion, id, replace, newKey);
+      return new PutLimit(workspace, name, spec, size, ifVersion, id, replace, newKey)
+          .omitting(omitted);
     }
   }
 

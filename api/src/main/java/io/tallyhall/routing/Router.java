@@ -107,7 +107,12 @@ public final class Router {
     inFlight++;
     long now = scheduler.nanos();
     Attempt attempt =
-        new Attempt(request, position, now + MILLISECONDS.toNanos(timeoutMs), listener, false);
+        new Attempt(
+            request,
+            position,
+            now + MILLISECONDS.toNanos(timeoutMs),
+            withFallback(request, timeoutMs, listener, mayBeRelayed),
+            false);
     attempt.beganNanos = now;
     attempt.mayBeRelayed = mayBeRelayed;
     attempt.beganAfterId = lastId;
@@ -121,6 +126,17 @@ public final class Router {
         nodes.connectAhead(route);
       }
     }
+  }
+
+  private AttemptListener withFallback(
+      Request request, long timeoutMs, AttemptListener listener, boolean mayBeRelayed) {
+    if (request instanceof Request.LimitChange change && !change.withDefaults().equals(change)) {
+      return new OlderNodeFallback(
+          listener,
+          () ->
+              attempt(change.withDefaults(), change.position(), timeoutMs, listener, mayBeRelayed));
+    }
+    return listener;
   }
 
   /** The newest route known for a position. */

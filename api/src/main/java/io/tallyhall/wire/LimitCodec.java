@@ -4,6 +4,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.LimitUsage.Form;
+import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.api.bytes.ByteReader;
@@ -27,6 +28,8 @@ final class LimitCodec implements FeatureCodec {
   /** As a put, but a node of 0.5.0 refuses it as unknown, not as malformed. */
   private static final int PUT_WITH_OPTIONS = 38;
 
+  private static final int PUT_OMITTING = 70;
+
   // The tags of answers.
   private static final int GRANTED = 9;
   private static final int LIMIT = 11;
@@ -48,11 +51,12 @@ final class LimitCodec implements FeatureCodec {
       out.bool(r.includeDeleted());
       out.optional(r.ended(), byKind ? UsageWindow::writeWithKinds : UsageWindow::write);
     } else if (request instanceof Request.PutLimit r) {
-      r.spec()
-          .write(
-              out.u8(r.spec().hasOptions() ? PUT_WITH_OPTIONS : PUT_LIMIT)
-                  .string(r.workspace())
-                  .string(r.name()));
+      if (r.omitted().isEmpty()) {
+        out.u8(r.spec().hasOptions() ? PUT_WITH_OPTIONS : PUT_LIMIT);
+      } else {
+        r.omitted().write(out.u8(PUT_OMITTING));
+      }
+      r.spec().write(out.string(r.workspace()).string(r.name()));
       out.varint(r.size()).optional(r.ifVersion(), Fields::writeNumber);
       out.fixed64(r.changeId());
       writeTicket(r, out.bool(r.replace()).string(r.key()));
@@ -84,17 +88,8 @@ final class LimitCodec implements FeatureCodec {
               in.optional(ByteReader::varint),
               in.bool(),
               in.optional(tag == READ_USAGE ? UsageWindow::read : UsageWindow::readWithKinds));
-      case PUT_LIMIT, PUT_WITH_OPTIONS ->
-          new Request.PutLimit(
-              Fields.readText(in),
-              in.string(),
-              LimitSpec.read(in),
-              in.varint(),
-              in.optional(ByteReader::varint),
-              in.fixed64(),
-              in.bool(),
-              Fields.readText(in),
-              readTicket(in));
+      case PUT_LIMIT, PUT_WITH_OPTIONS -> readPut(Omitted.NONE, in);
+      case PUT_OMITTING -> readPut(Omitted.read(in), in);
       case DELETE_LIMIT ->
           new Request.DeleteLimit(
               Fields.readText(in),
@@ -142,6 +137,20 @@ final class LimitCodec implements FeatureCodec {
       case GRANTS -> new Answer.Grants(in.list(LimitCodec::readGrant));
       default -> readUsage(tag, in);
     };
+  }
+
+  private static Request.PutLimit readPut(Omitted omitted, ByteReader in) {
+    return new Request.PutLimit(
+        Fields.readText(in),
+        in.string(),
+        LimitSpec.read(in),
+        in.varint(),
+        in.optional(ByteReader::varint),
+        in.fixed64(),
+        in.bool(),
+        Fields.readText(in),
+        readTicket(in),
+        omitted);
   }
 
   private static void writeTicket(Request.LimitChange change, ByteWriter out) {

@@ -20,6 +20,7 @@ final class PlanCodec implements FeatureCodec {
   private static final int READ_WORKSPACE = 40;
   private static final int CHANGE_PLAN = 41;
   private static final int READ_PLANS = 42;
+  private static final int PUT_PLAN_OMITTING = 71;
 
   // The tags of answers.
   private static final int WORKSPACE = 31;
@@ -31,7 +32,7 @@ final class PlanCodec implements FeatureCodec {
     if (request instanceof WorkspaceChange r) {
       r.write(out.u8(CHANGE_WORKSPACE));
     } else if (request instanceof PlanChange r) {
-      r.write(out.u8(CHANGE_PLAN));
+      r.write(out.u8(r.omitsFields() ? PUT_PLAN_OMITTING : CHANGE_PLAN));
     } else if (request instanceof ReadPlans r) {
       out.u8(READ_PLANS).optional(r.plan(), Fields::writeString);
     } else if (request instanceof ReadWorkspace r) {
@@ -47,6 +48,7 @@ final class PlanCodec implements FeatureCodec {
     return switch (tag) {
       case CHANGE_WORKSPACE -> WorkspaceChange.read(in);
       case CHANGE_PLAN -> PlanChange.read(in);
+      case PUT_PLAN_OMITTING -> PlanChange.readOmitting(in);
       case READ_PLANS -> new ReadPlans(in.optional(ByteReader::string));
       case READ_WORKSPACE -> new ReadWorkspace(Fields.readText(in), in.bool());
       default -> null;

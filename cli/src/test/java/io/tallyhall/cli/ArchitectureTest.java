@@ -172,7 +172,8 @@ class ArchitectureTest {
   void fewClassesAskWhichKindALimitIs() {
     // Limit and ChangeRule compare two specs, and LimitSet finds those that refuse a charge.
     assertThat(callersOf(LimitSpec.class, List.of("soft", "sliding", "isConcurrent")::contains))
-        .containsExactly("ChangeRule", "Limit", "LimitKind", "LimitSet", "PlanLimit", "PutLimit");
+        .containsExactly(
+            "ChangeRule", "Field", "Limit", "LimitKind", "LimitSet", "PlanLimit", "PutLimit");
   }
 
   @Test

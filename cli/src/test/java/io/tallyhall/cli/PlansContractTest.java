@@ -82,6 +82,40 @@ class PlansContractTest {
   }
 
   @Test
+  void aPutKeepsWhatItLeavesOut() {
+    String full = "'soft':true,'rollover':7,'alert_at':[80],'anchor':'2026-01-05T00:00:00Z',";
+    String limit = "{%s'limit':5,'period':'month'}";
+    String own = workspace + "/limits/own";
+    http.send("PUT", own, limit.formatted(full)).expect(200, "ok");
+    http.send("PUT", own, limit.formatted(""))
+        .with("/rollover", "7")
+        .with("/alert_at", "[80]")
+        .with("/soft", "true");
+    assertThat(
+            http.send("PUT", own, limit.formatted("'rollover':0,'alert_at':[],"))
+                .expect(200, "ok")
+                .json()
+                .toString())
+        .doesNotContain("rollover", "alert_at");
+
+    String ofPlan = "{%s'limits':{'t':" + limit + "}}";
+    http.send("PUT", plan, ofPlan.formatted("'itemise':true,", full)).expect(200, "ok");
+    http.send("PUT", plan, ofPlan.formatted("", ""))
+        .with("/itemise", "true")
+        .with("/limits/t/rollover", "7")
+        .with("/limits/t/soft", "true");
+    assertThat(
+            http.send(
+                    "PUT",
+                    plan,
+                    ofPlan.formatted("'itemise':false,", "'soft':false,'anchor':'none',"))
+                .with("/itemise", "false")
+                .json()
+                .toString())
+        .doesNotContain("soft", "anchor");
+  }
+
+  @Test
   void creditIsListedAndTakenBack() {
     String grants = workspace + "/limits/tokens/grants";
     http.send("POST", grants, "{'key':'a/b','amount':50,'expires_at':'never'}")

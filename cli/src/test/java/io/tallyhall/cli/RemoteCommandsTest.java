@@ -172,6 +172,19 @@ class RemoteCommandsTest {
   }
 
   @Test
+  void aResizeOrAnImportKeepsWhatItLeavesOut() throws IOException {
+    String set = "limits set saver t 1 --period day --json";
+    run(set + " --soft --rollover 7 --alert-at 80 --time-zone Europe/Paris").ok();
+    run("limits import " + limitsFile("saver;t;2;day")).ok();
+
+    assertThat(run(set).json().toString()).contains("soft", "rollover", "alert_at", "Paris");
+    assertThat(run(set + " --rollover 0 --alert-at none").json().toString())
+        .contains("soft")
+        .doesNotContain("rollover", "alert_at");
+    assertThat(run(set + " --no-soft").toString()).contains("soft true, not false");
+  }
+
+  @Test
   void anOperatorSplitsMovesDrainsAndRemoves() throws IOException {
     JsonNode range = run("split hot 4 --json").json().at("/ranges/0");
     assertThat(run("ranges hot").ok().lines()).hasSizeGreaterThan(4);

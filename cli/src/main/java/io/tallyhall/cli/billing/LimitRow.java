@@ -1,8 +1,10 @@
 package io.tallyhall.cli.billing;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhall.api.Field;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.PlanLimit;
@@ -14,6 +16,7 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -32,7 +35,13 @@ import org.jspecify.annotations.Nullable;
  * @param replace whether it may change the meter, period, zone or anchor of an existing limit
  */
 public record LimitRow(
-    String place, String workspace, String name, long limit, LimitSpec spec, boolean replace) {
+    String place,
+    String workspace,
+    String name,
+    long limit,
+    LimitSpec spec,
+    boolean replace,
+    Omitted omitted) {
   static final List<String> REQUIRED = List.of("workspace", "name", "limit", "period");
 
   /** The fields that define a limit. */
@@ -60,6 +69,12 @@ public record LimitRow(
   static final Set<String> NOTES =
       Set.of("note", "notes", "comment", "comments", "remark", "remarks", "description");
 
+  /** One that gives every field. */
+  public LimitRow(
+      String place, String workspace, String name, long limit, LimitSpec spec, boolean replace) {
+    this(place, workspace, name, limit, spec, replace, Omitted.NONE);
+  }
+
   /**
    * Throws {@link InvalidRequestException}, naming the field.
    *
@@ -79,7 +94,7 @@ public record LimitRow(
         field.apply("workspace"),
         name,
         WrittenAmount.parse("limit", field.apply("limit"), thousands),
-        spec(meter, kind, field.apply("time_zone"), field.apply("anchor"))
+        spec(meter, kind, field.apply("time_zone"), unlessNone(field.apply("anchor")))
             .withPer(per(field.apply("per")))
             .withEvery(
                 field.apply("every").isEmpty()
@@ -91,8 +106,13 @@ public record LimitRow(
                 field.apply("rollover").isEmpty()
                     ? 0
                     : WrittenAmount.parse("rollover", field.apply("rollover"), thousands))
-            .withAlertAt(percentages(field.apply("alert_at"))),
-        flag("replace", field.apply("replace")));
+            .withAlertAt(percentages(unlessNone(field.apply("alert_at")))),
+        flag("replace", field.apply("replace")),
+        Omitted.where(each -> field.apply(each.toString()).isEmpty()));
+  }
+
+  private static String unlessNone(String text) {
+    return text.equalsIgnoreCase("none") ? "" : text;
   }
 
   /** Whether it is the flag or the list that such a field has, which is read as it is written. */
@@ -106,6 +126,15 @@ public record LimitRow(
     fields.put("workspace", workspace);
     fields.put("name", name);
     fields.putAll(new PlanLimit(name, spec, limit).toFields());
+    // An anchor has been read in some zone already.
+    Omitted leftOut = spec.anchorMs() == null ? omitted : omitted.but(Field.TIME_ZONE);
+    for (Field each : EnumSet.range(Field.PER, Field.ALERT_AT)) {
+      if (leftOut.has(each)) {
+        fields.remove(each.toString(), each.off());
+      } else {
+        fields.putIfAbsent(each.toString(), each.off());
+      }
+    }
     if (replace) {
       fields.put("replace", true);
     }
@@ -113,12 +142,13 @@ public record LimitRow(
   }
 
   public Request.PutLimit toPut(@Nullable Long ifVersion) {
-    return new Request.PutLimit(workspace, name, spec, limit, ifVersion, 0, replace, "");
+    return new Request.PutLimit(workspace, name, spec, limit, ifVersion, 0, replace, "")
+        .omitting(omitted);
   }
 
   /** This row, allowed to replace a limit. */
   public LimitRow replacing() {
-    return new LimitRow(place, workspace, name, limit, spec, true);
+    return new LimitRow(place, workspace, name, limit, spec, true, omitted);
   }
 
   public static PeriodKind parsePeriod(String text) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Omitted;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
@@ -57,6 +58,7 @@ public final class PlanFields {
       return op.equals("apply_plan") ? PlanChange.Verb.APPLY : PlanChange.Verb.DELETE;
     }
     List<PlanLimit> limits = new ArrayList<>();
+    Map<String, Omitted> ofLimits = new HashMap<>();
     for (Map.Entry<String, JsonNode> each : json("limits", given(fields, "limits")).properties()) {
       Map<String, String> limit = fieldsOf(each.getValue());
       for (String field : limit.keySet()) {
@@ -65,10 +67,15 @@ public final class PlanFields {
         }
       }
       limit.putAll(Map.of("workspace", "any", "name", each.getKey()));
-      limits.add(LimitRow.parse("", limit, "").toPut(null).terms());
+      LimitRow row = LimitRow.parse("", limit, "");
+      limits.add(row.toPut(null).terms());
+      ofLimits.put(row.name(), row.omitted());
     }
     return new PlanChange.Put(
-        new Plan(name, limits, isTrue(fields, "itemise"), 0), isTrue(fields, "default"));
+        new Plan(name, limits, isTrue(fields, "itemise"), 0),
+        isTrue(fields, "default"),
+        Omitted.where(field -> optional(fields, field.toString()) == null),
+        ofLimits);
   }
 
   static WorkspaceChange.Action workspaceAction(

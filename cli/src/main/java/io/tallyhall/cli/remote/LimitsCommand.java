@@ -13,10 +13,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -61,33 +60,7 @@ public final class LimitsCommand {
     if (ifVersion != null) {
       body.put("if_version", ifVersion);
     }
-    String path = Api.limitPath(row.workspace(), row.name());
-    try {
-      return api.changeLimit("PUT", path, body);
-    } catch (Api.Refusal refusal) {
-      boolean advisesReplace =
-          refusal.is("conflict") && refusal.answer.path("message").asText().contains("replace");
-      throw advisesReplace ? explainConflict(api.get(path), body) : refusal;
-    }
-  }
-
-  /** Mostly a plan's zone or anchor was left out, and replacing it would give its period twice. */
-  private static Api.Refusal explainConflict(JsonNode limit, JsonNode wanted) {
-    String differences =
-        Stream.of("meter", "period", "every", "sliding", "soft", "per", "time_zone", "anchor")
-            .filter(field -> !spelt(limit, field).equals(spelt(wanted, field)))
-            .map(
-                field ->
-                    "%s %s, not %s".formatted(field, spelt(limit, field), spelt(wanted, field)))
-            .collect(Collectors.joining("; "));
-    String message =
-        "the limit has %s. Give its own to change the size. With replace a new limit counts from zero, so it allows its whole size on top of what this period has used"
-            .formatted(differences);
-    return new Api.Refusal(Api.body().put("status", "conflict").put("message", message));
-  }
-
-  private static String spelt(JsonNode limit, String field) {
-    return limit.hasNonNull(field) ? limit.path(field).asText() : "none";
+    return api.changeLimit("PUT", Api.limitPath(row.workspace(), row.name()), body);
   }
 
   /** A command about one limit. */
@@ -99,7 +72,10 @@ public final class LimitsCommand {
     String name = "";
   }
 
-  @Command(name = "set", description = "Creates a limit, or changes its size.")
+  @Command(
+      name = "set",
+      description =
+          "Creates a limit, or changes its size. Options that are left out stay as they are.")
   static final class SetLimit extends OnLimit {
     @Parameters(index = "2", paramLabel = "LIMIT", description = "How much a period allows.")
     String limit = "";
@@ -119,24 +95,26 @@ public final class LimitsCommand {
 
     @Option(
         names = "--sliding",
+        negatable = true,
         description = "Count the last period's work, and never start again.")
-    boolean sliding;
+    @Nullable Boolean sliding;
 
     @Option(
         names = "--soft",
+        negatable = true,
         description = "Deny nothing, and count work beyond the limit as overage.")
-    boolean soft;
+    @Nullable Boolean soft;
 
     @Option(
         names = "--alert-at",
         paramLabel = "PERCENTS",
-        description = "Send alerts, with thresholds such as 80,100.")
+        description = "Send alerts, with thresholds such as 80,100. With none, they end.")
     String alertAt = "";
 
     @Option(
         names = "--rollover",
         paramLabel = "AMOUNT",
-        description = "Make a period's unspent size credit, up to this balance.")
+        description = "Make a period's unspent size credit, up to this balance. 0 turns it off.")
     String rollover = "";
 
     @Option(
@@ -190,9 +168,9 @@ public final class LimitsCommand {
                   per,
                   "replace",
                   Boolean.toString(replace)));
-      fields.putAll(Map.of("every", every, "sliding", Boolean.toString(sliding)));
+      fields.putAll(Map.of("every", every, "sliding", Objects.toString(sliding, "")));
       fields.putAll(
-          Map.of("soft", Boolean.toString(soft), "alert_at", alertAt, "rollover", rollover));
+          Map.of("soft", Objects.toString(soft, ""), "alert_at", alertAt, "rollover", rollover));
       return put(api, LimitRow.parse("", fields, thousands), ifVersion);
     }
 

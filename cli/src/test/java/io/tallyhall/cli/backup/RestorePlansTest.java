@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
@@ -129,6 +130,54 @@ class RestorePlansTest extends LoggedCluster {
         new WorkspaceLine(
             "anchor", line.request(), line.sentAtMs(), line.timeMs(), line.version(), 0, rows));
     assertSame(restore(logs()));
+  }
+
+  @Test
+  void aChangeOfSoftnessMovesTheUnspentPartOfAGrantAgain() throws IOException {
+    putPlan("free", 100, true);
+    LimitSpec soft = LimitSpec.of(METER, PeriodKind.MONTH).withSoft(true);
+    changePlan(PlanChange.put(Plan.of("metered", new PlanLimit(METER, soft, 200)), false, 0));
+    spend(Op.CHARGE, 10);
+    changeCalmly(new Request.Grant("acme", METER, "early", 50));
+    rig.backUp(false);
+    changeCalmly(new Request.Grant("acme", METER, "late", 5));
+    spend(Op.CHARGE, 110);
+    putWorkspace(EDIT.onPlan("metered"), null);
+    spend(Op.CHARGE, 140);
+
+    assertSame(restore(logs()));
+    assertThat(bills(source, rig.nowMs())).contains(List.of(135L, 135L, 5L));
+  }
+
+  @Test
+  void loggedPutsKeepWhatTheyLeftOut() throws IOException {
+    LimitSpec plain = LimitSpec.of(METER, PeriodKind.MONTH);
+    var saving = new PlanLimit(METER, plain.withRollover(7), 100);
+    changePlan(PlanChange.put(new Plan("free", List.of(saving), true, 0), true, 0));
+    spend(Op.CHARGE, 10);
+    putOwn(plain.withAlertAt(80), 500);
+    putOwn(plain, 600);
+    rig.backUp(false);
+    Plan resized = Plan.of("free", new PlanLimit(METER, plain, 200));
+    changePlan(
+        new PlanChange("free", PlanChange.Put.ofWhatIsUsed(resized, false), ChangeTerms.of(0)));
+    changePlan(PlanChange.apply("free", 0));
+    putOwn(plain, 700);
+    spend(Op.CHARGE, 20);
+    putWorkspace(anchored(), null);
+    putOwn(plain, 800);
+    assertSame(restore(logs()));
+
+    changeCalmly(new Request.DeleteLimit("acme", "own", null, 0));
+    putWorkspace(anchored(), null);
+    putOwn(plain, 800);
+    assertSame(restore(logs()));
+    assertThat(bills(source, rig.nowMs())).contains(List.of(780L, 0L, 0L));
+  }
+
+  private void putOwn(LimitSpec spec, long size) {
+    var put = new Request.PutLimit("acme", "own", spec, size, null, 0);
+    changeCalmly(put.omitting(Omitted.unusedBy(put.terms())));
   }
 
   private Restore.Options logs() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Omitted;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.backup.ChangeLine;
@@ -40,7 +41,7 @@ class ChangeFileTest {
         .extracting(
             ChangeLine::request, ChangeLine::timeMs, ChangeLine::version, ChangeLine::periodStartMs)
         .containsExactly(
-            tuple(put.replacing(), 1_800_000_001_000L, 4L, null),
+            tuple(put.replacing().omitting(Omitted.where(_ -> true)), 1_800_000_001_000L, 4L, null),
             tuple(new Request.Grant("w", "t", "g", 7), 1_800_000_002_000L, 0L, 1_798_761_600_000L),
             tuple(new Request.DeleteLimit("w", "t", null, 0), 1_800_000_003_000L, 0L, null));
   }

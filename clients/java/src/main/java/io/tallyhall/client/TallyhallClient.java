@@ -8,14 +8,17 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.FeedPager;
 import io.tallyhall.api.FeedSelection;
+import io.tallyhall.api.Field;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.PlanList;
 import io.tallyhall.api.PlanView;
 import io.tallyhall.api.Position;
@@ -239,14 +242,19 @@ public final class TallyhallClient implements AutoCloseable {
     return withReservationAndUsageAsync(reserve, work.compose(Reservation::countingFromZero));
   }
 
-  /** Creates a limit or changes its size; answered by {@link Answer.Limit}. */
-  public Answer putLimit(String workspace, String name, LimitSpec spec, long size) {
-    return send(newPut(workspace, name, spec, size));
+  /**
+   * Creates a limit or changes its size; answered by {@link Answer.Limit}. An option that the spec
+   * does not use keeps its present value, unless it is among {@code turnedOff}.
+   */
+  public Answer putLimit(
+      String workspace, String name, LimitSpec spec, long size, Field... turnedOff) {
+    return send(newPut(workspace, name, spec, size, turnedOff));
   }
 
   /** {@link #putLimit}, but the meter, period, zone and anchor may change too. */
-  public Answer replaceLimit(String workspace, String name, LimitSpec spec, long size) {
-    return send(newPut(workspace, name, spec, size).replacing());
+  public Answer replaceLimit(
+      String workspace, String name, LimitSpec spec, long size, Field... turnedOff) {
+    return send(newPut(workspace, name, spec, size, turnedOff).replacing());
   }
 
   /** The {@link Answer.Usage} of every period that ends in that window, also of deleted limits. */
@@ -256,9 +264,13 @@ public final class TallyhallClient implements AutoCloseable {
     return send(new Request.ReadUsage(workspace, null, true, window));
   }
 
-  /** Creates or edits a plan, and answers with its {@link PlanView}, as the next three do. */
-  public Answer putPlan(Plan plan, boolean isDefault) {
-    return send(PlanChange.put(plan, isDefault, newChangeId()));
+  /**
+   * Creates or edits a plan, and answers with its {@link PlanView}, as the next three do. What is
+   * false or unused keeps its present value, as in {@link #putLimit}.
+   */
+  public Answer putPlan(Plan plan, boolean isDefault, Field... turnedOff) {
+    var put = PlanChange.Put.ofWhatIsUsed(plan, isDefault, turnedOff);
+    return send(new PlanChange(plan.name(), put, ChangeTerms.of(newChangeId())));
   }
 
   public Answer plan(String name) {
@@ -484,8 +496,10 @@ public final class TallyhallClient implements AutoCloseable {
     return keeper;
   }
 
-  private static Request.PutLimit newPut(String workspace, String name, LimitSpec spec, long size) {
-    return new Request.PutLimit(workspace, name, spec, size, null, newChangeId());
+  private static Request.PutLimit newPut(
+      String workspace, String name, LimitSpec spec, long size, Field... turnedOff) {
+    return new Request.PutLimit(workspace, name, spec, size, null, newChangeId())
+        .omitting(Omitted.unusedBy(new PlanLimit(name, spec, size), turnedOff));
   }
 
   private static Request.Decide stamped(Request.Decide request) {

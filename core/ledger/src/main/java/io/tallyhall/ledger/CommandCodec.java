@@ -33,12 +33,22 @@ public final class CommandCodec {
   /** The rest of a command that is about no key. */
   static Command read(Tag tag, Position at, ByteReader in) {
     return switch (tag) {
-      case PUT, VERSION_1_PUT, DELETE, VERSION_1_DELETE, GRANT, GRANT_CREDIT, OPEN, ADOPT, SETTLE ->
+      case PUT,
+          PUT_OMITTING,
+          VERSION_1_PUT,
+          DELETE,
+          VERSION_1_DELETE,
+          GRANT,
+          GRANT_CREDIT,
+          OPEN,
+          ADOPT,
+          SETTLE ->
           LimitCommandCodec.read(tag, at, in);
       case ROUND, JUDGE, COPY, OWE, GIVE, RECEIVE -> EscrowCommandCodec.read(tag, at, in);
       case BIND, UNPIN, UNPIN_ENDED, TIDY, OVERRIDE -> SubjectCommandCodec.read(tag, at, in);
       case CHANGE_WORKSPACE -> WorkspaceCommand.read(at, in);
       case CHANGE_PLAN -> new PlanCommand.Asked(PlanChange.read(in));
+      case PUT_PLAN_OMITTING -> new PlanCommand.Asked(PlanChange.readOmitting(in));
       case PLAN_APPLIED -> new PlanCommand.Applied(in.string(), in.varint(), in.varint());
       case PURGE_ROWS -> new PurgeCommand(at, in.string());
       case BOOK_GRANTS -> new BookCommand(at, in.string(), Units.read(in));

@@ -12,6 +12,7 @@ import io.tallyhall.ledger.budget.Credits;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.budget.ResizeRule;
+import io.tallyhall.ledger.limits.FilledPut;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitBounds;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -52,14 +53,15 @@ final class LimitChanges {
   /** Null if the change needs the current period, which is not at hand. */
   private @Nullable Answer make(Request request) {
     return switch (request) {
-      case Request.PutLimit put -> put(put);
+      case Request.PutLimit put -> put(FilledPut.of(put, account.limitSet()));
       case Request.DeleteLimit delete -> delete(delete);
       case Request.Grant grant -> grant(grant);
       default -> throw new AssertionError(request);
     };
   }
 
-  private @Nullable Answer put(Request.PutLimit put) {
+  private @Nullable Answer put(FilledPut filled) {
+    Request.PutLimit put = filled.put();
     LimitSet limitSet = account.limitSet();
     Limit same = limitSet.find(put.name(), put.spec());
     if (same == null && change.period() == null) {
@@ -71,9 +73,7 @@ final class LimitChanges {
     if (conflict != null) {
       return conflict;
     } else if (replaced != null && !put.replace()) {
-      return new Answer.Conflict(
-          "a PUT changes only the size, rollover and alert_at; to change the meter, period, every, sliding, soft, per, time_zone or anchor, add \"replace\": true",
-          null);
+      return new Answer.Conflict(conflictWith(replaced, put), null);
     } else if (live != null && live.terms().equals(put.terms()) && !resumesCut(live)) {
       return live.view();
     } else if (account.credits().isOnItsWayTo(put.name(), nowMs)) {
@@ -96,7 +96,28 @@ final class LimitChanges {
       return null;
     }
     String noRoom = ledger.usesFormat7() ? new LimitBounds(limitSet).refusal(put.terms()) : null;
-    return noRoom == null ? editor().put(put.terms(), period).view() : invalid("name: " + noRoom);
+    if (noRoom != null) {
+      return invalid("name: " + noRoom);
+    }
+    Limit predecessor = filled.predecessor();
+    if (!account.caps().countedFor(put.terms(), predecessor, nowMs).stream()
+        .allMatch(it -> account.knowsUsage(it.limit(), nowMs, change.grounds().at(nowMs)))) {
+      lacking = Outcome.Plain.SHORT;
+      return null;
+    }
+    Limit limit = editor().put(put.terms(), period);
+    if (predecessor != null) {
+      editor().succeed(predecessor, limit);
+    }
+    return limit.view();
+  }
+
+  /** The message is stored with the change's key, so an older format keeps its own. */
+  private String conflictWith(Limit live, Request.PutLimit put) {
+    return ledger.usesFormat7()
+        ? "the limit has %s. Give its own to change the size. With \"replace\": true a new limit counts from zero, so it allows its whole size on top of what this period has used"
+            .formatted(live.terms().differencesFrom(put.terms()))
+        : "a PUT changes only the size, rollover and alert_at; to change the meter, period, every, sliding, soft, per, time_zone or anchor, add \"replace\": true";
   }
 
   /** Whether putting the same size again makes a cut fall that an earlier release has stopped. */

@@ -3,10 +3,12 @@ package io.tallyhall.ledger;
 import static io.tallyhall.ledger.CommandCodec.start;
 
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,12 @@ final class LimitCommandCodec {
       case VERSION_1_PUT -> new Command.Change(at, readPut(true, in), null, true);
       case PUT ->
           new Command.Change(at, readPut(false, in), in.bool() ? Period.read(in) : null, false);
+      case PUT_OMITTING -> {
+        Request.PutLimit put = readPut(false, in);
+        Period period = in.optional(Period::read);
+        yield new Command.Change(
+            at, put.omitting(Omitted.read(in)), period, false, DenialGrounds.read(in));
+      }
       case OPEN ->
           new Command.Open(at, in.string(), in.upTo(LimitSet.MAX_LIMITS_EVER), Period.read(in));
       case DELETE, VERSION_1_DELETE ->
@@ -61,11 +69,16 @@ final class LimitCommandCodec {
   private static void writeChange(Command.Change change, ByteWriter out) {
     switch (change.request()) {
       case Request.PutLimit put -> {
-        Tag tag = change.version1() ? Tag.VERSION_1_PUT : Tag.PUT;
+        Tag current = put.omitted().isEmpty() ? Tag.PUT : Tag.PUT_OMITTING;
+        Tag tag = change.version1() ? Tag.VERSION_1_PUT : current;
         put.spec().write(start(tag, change, out).string(put.name()));
         writeVersion(put.ifVersion(), out.varint(put.size())).fixed64(put.changeId());
         if (!change.version1()) {
           out.bool(put.replace()).string(put.key()).optional(change.period(), Period::write);
+        }
+        if (tag == Tag.PUT_OMITTING) {
+          put.omitted().write(out);
+          change.grounds().write(out);
         }
       }
       case Request.DeleteLimit delete -> {

@@ -20,7 +20,8 @@ public sealed interface PlanCommand extends Command.OfPlans {
   record Asked(PlanChange request) implements PlanCommand {
     @Override
     public void write(ByteWriter out) {
-      request.write(CommandCodec.start(Tag.CHANGE_PLAN, home(), out));
+      Tag tag = request.omitsFields() ? Tag.PUT_PLAN_OMITTING : Tag.CHANGE_PLAN;
+      request.write(CommandCodec.start(tag, home(), out));
     }
   }
 

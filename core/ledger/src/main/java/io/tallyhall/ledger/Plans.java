@@ -82,7 +82,8 @@ public final class Plans implements LedgerPart<Plans> {
       return conflict;
     }
     return switch (change.action()) {
-      case PlanChange.Put put -> put(put, stored);
+      case PlanChange.Put put ->
+          put(stored == null ? put : put.filledFrom(stored.plan(), stored.isDefault()), stored);
       case PlanChange.Verb.DELETE ->
           new PlanView(requireNonNull(byName.remove(change.plan())).plan(), false, false, 0)
               .with(List.of());

@@ -1,7 +1,9 @@
 package io.tallyhall.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.tallyhall.api.Field;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.PlanLimit;
@@ -35,6 +37,10 @@ final class LimitFields {
     return new PlanLimit(name, spec(body, name), body.whole("limit"));
   }
 
+  static Omitted omittedFrom(JsonFields body) {
+    return Omitted.where(field -> !body.has(field.toString()));
+  }
+
   static void write(PlanLimit limit, JsonGenerator json) throws IOException {
     for (Map.Entry<String, Object> field : limit.toFields().entrySet()) {
       json.writeObjectField(field.getKey(), field.getValue());
@@ -44,7 +50,9 @@ final class LimitFields {
   private static LimitSpec spec(JsonFields body, String name) {
     PeriodKind period = body.choice("period", TextForms.PERIODS);
     OffsetDateTime anchor =
-        body.has("anchor") ? TextForms.parseTime("anchor", body.text("anchor")) : null;
+        body.has("anchor") && !body.text("anchor").equals(Field.ANCHOR.off())
+            ? TextForms.parseTime("anchor", body.text("anchor"))
+            : null;
     String defaultZone = anchor == null ? "UTC" : LimitSpec.zoneOf(period, anchor);
     return new LimitSpec(
             body.has("meter") ? body.text("meter") : name,

@@ -2,13 +2,16 @@ package io.tallyhall.server.http;
 
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.ReadPlans;
 import io.tallyhall.api.Rules;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Plans, and giving them to their workspaces. */
@@ -38,8 +41,15 @@ final class PlanEndpoints {
             .map(name -> limit(byName, name))
             .toList();
     Plan plan = new Plan(call.variable("plan"), limits, body.flag("itemise"), 0);
+    Map<String, Omitted> ofLimits =
+        byName.names().stream()
+            .collect(
+                Collectors.toMap(
+                    name -> name, name -> LimitFields.omittedFrom(byName.object(name))));
     return change(
-        call, new PlanChange.Put(plan, body.flag("default")), body.optionalWhole("if_version"));
+        call,
+        new PlanChange.Put(plan, body.flag("default"), LimitFields.omittedFrom(body), ofLimits),
+        body.optionalWhole("if_version"));
   }
 
   private static PlanLimit limit(JsonFields byName, String name) {

@@ -84,14 +84,15 @@ final class WorkspaceEndpoints {
     String name = limitName(call);
     PlanLimit terms = LimitFields.parse(body, name, "if_version", "replace");
     return new Request.PutLimit(
-        workspace(call),
-        name,
-        terms.spec(),
-        terms.size(),
-        body.optionalWhole("if_version"),
-        ThreadLocalRandom.current().nextLong(),
-        body.flag("replace"),
-        "");
+            workspace(call),
+            name,
+            terms.spec(),
+            terms.size(),
+            body.optionalWhole("if_version"),
+            ThreadLocalRandom.current().nextLong(),
+            body.flag("replace"),
+            "")
+        .omitting(LimitFields.omittedFrom(body));
   }
 
   private static Request.LimitChange deleteLimit(HttpCall call) {

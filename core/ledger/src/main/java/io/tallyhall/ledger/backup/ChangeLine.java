@@ -111,6 +111,19 @@ public record ChangeLine(
         : live == null;
   }
 
+  ChangeLine asking(Request.PutLimit put) {
+    return new ChangeLine(
+        place,
+        put,
+        sentAtMs,
+        timeMs,
+        version,
+        periodStartMs,
+        periodLimit,
+        periodUsed,
+        byClustersClock);
+  }
+
   /** This line, for a change that the other's call may have made. */
   ChangeLine orSentAs(ChangeLine other) {
     return new ChangeLine(

@@ -142,7 +142,7 @@ public final class ImageMerger {
   public void addPlans(Bounds bounds, List<byte[]> pieces) {
     Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
     noteFormatOf(image);
-    plans = new PlanHistory(image.plans(), image.timeMs(), input, report);
+    plans = new PlanHistory(image.plans(), image.timeMs(), changeRule, input, report);
   }
 
   /** Before the image of those positions is added: it may lack the usage of keys since then. */
@@ -301,7 +301,7 @@ public final class ImageMerger {
       names.forEach(this::workspace);
     }
     List<RestoreItem> items = new ArrayList<>();
-    plans = plans == null ? new PlanHistory(new Plans(), 0, input, report) : plans;
+    plans = plans == null ? new PlanHistory(new Plans(), 0, changeRule, input, report) : plans;
     if (used.contains(PlanChange.POSITION)) {
       items.addAll(plans.items());
     }

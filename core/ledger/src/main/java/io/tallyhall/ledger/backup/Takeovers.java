@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Adjustments;
@@ -8,6 +10,7 @@ import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.budget.Spending;
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -46,67 +49,73 @@ final class Takeovers {
   /** Once all work and holds are noted, and before any period's limit is worked out. */
   void settle(MergedBudgets budgets, Doubts doubts) {
     Map<MergedBudget, Long> takenOver = new HashMap<>();
-    replaced.forEach(
-        (line, oldSpec) -> {
-          var put = (Request.PutLimit) line.request();
-          TimedChange change = timed.get(line);
-          Limit old = budgets.limitSet().find(put.name(), oldSpec);
-          Limit next = budgets.limitSet().find(put.name(), put.spec());
-          if (change == null || old == null || next == null || !next.spec().isPooled()) {
-            return;
-          }
-          MergedBudget from = budgets.periods().at(old.id(), change.atMs());
-          MergedBudget to = budgets.periods().at(next.id(), change.atMs());
-          long fromBefore =
-              takenOver.getOrDefault(from, budgets.homes().adjustmentsOf(from).takenOver());
-          long toBefore = takenOver.getOrDefault(to, budgets.homes().adjustmentsOf(to).takenOver());
-          long least =
-              Adjustments.takenOver(
-                  ofSize(
-                      budgets,
-                      from,
-                      change,
+    replaced.keySet().stream()
+        .sorted(
+            Comparator.comparingLong(
+                line -> timed.containsKey(line) ? timed.get(line).version() : 0))
+        .forEach(
+            line -> {
+              LimitSpec oldSpec = requireNonNull(replaced.get(line));
+              var put = (Request.PutLimit) line.request();
+              TimedChange change = timed.get(line);
+              Limit old = budgets.limitSet().find(put.name(), oldSpec);
+              Limit next = budgets.limitSet().find(put.name(), put.spec());
+              if (change == null || old == null || next == null || !next.spec().isPooled()) {
+                return;
+              }
+              MergedBudget from = budgets.periods().at(old.id(), change.atMs());
+              MergedBudget to = budgets.periods().at(next.id(), change.atMs());
+              long fromBefore =
+                  takenOver.getOrDefault(from, budgets.homes().adjustmentsOf(from).takenOver());
+              long toBefore =
+                  takenOver.getOrDefault(to, budgets.homes().adjustmentsOf(to).takenOver());
+              long least =
+                  Adjustments.takenOver(
+                      ofSize(
+                          budgets,
+                          from,
+                          change,
+                          fromBefore,
+                          from.lessRefundsBy(change, leastTaken(budgets, from, change))),
                       fromBefore,
-                      from.lessRefundsBy(change, leastTaken(budgets, from, change))),
-                  fromBefore,
-                  ofSize(
-                      budgets,
-                      to,
-                      change,
-                      toBefore,
-                      to.lessRefundsBy(change, mostTaken(budgets, to, change))),
-                  toBefore);
-          long most =
-              Adjustments.takenOver(
-                  ofSize(
-                      budgets,
-                      from,
-                      change,
+                      ofSize(
+                          budgets,
+                          to,
+                          change,
+                          toBefore,
+                          to.lessRefundsBy(change, mostTaken(budgets, to, change))),
+                      toBefore);
+              long most =
+                  Adjustments.takenOver(
+                      ofSize(
+                          budgets,
+                          from,
+                          change,
+                          fromBefore,
+                          from.lessRefundsBy(change, mostTaken(budgets, from, change))),
                       fromBefore,
-                      from.lessRefundsBy(change, mostTaken(budgets, from, change))),
-                  fromBefore,
-                  ofSize(
-                      budgets,
-                      to,
-                      change,
-                      toBefore,
-                      to.lessRefundsBy(change, leastTaken(budgets, to, change))),
-                  toBefore);
-          long ofGrants = moveGrants(budgets, from, to, change, doubts);
-          // With credit, the limit that was read does not say how much of it was the size.
-          Long read = budgets.mayHaveCredit(put.name()) ? null : line.periodLimit();
-          if (read != null && (read > to.mostTakenAt(change) || read == 0)) {
-            least = Math.clamp(put.size() + ofGrants - read, least, most);
-          } else if (least < Math.min(most, put.size())) {
-            doubts.add(
-                to.limit,
-                to.period,
-                "the usage just after %s, which took over what was used and held"
-                    .formatted(line.place()));
-          }
-          takenOver.put(to, least);
-          amounts.put(line, least);
-        });
+                      ofSize(
+                          budgets,
+                          to,
+                          change,
+                          toBefore,
+                          to.lessRefundsBy(change, leastTaken(budgets, to, change))),
+                      toBefore);
+              long ofGrants = moveGrants(budgets, from, to, change, doubts);
+              // With credit, the limit that was read does not say how much of it was the size.
+              Long read = budgets.mayHaveCredit(put.name()) ? null : line.periodLimit();
+              if (read != null && (read > to.mostTakenAt(change) || read == 0)) {
+                least = Math.clamp(put.size() + ofGrants - read, least, most);
+              } else if (least < Math.min(most, put.size())) {
+                doubts.add(
+                    to.limit,
+                    to.period,
+                    "the usage just after %s, which took over what was used and held"
+                        .formatted(line.place()));
+              }
+              takenOver.put(to, least);
+              amounts.put(line, least);
+            });
   }
 
   /** Returns how much of the plain grants moves along. In doubt, it is the least. */

@@ -37,6 +37,10 @@ record TimedChange(
     return within(Math.max(atMs, timeMs), Math.max(fromMs, timeMs), Math.max(throughMs, timeMs));
   }
 
+  TimedChange of(ChangeLine other) {
+    return new TimedChange(other, atMs, fromMs, throughMs, version, defined);
+  }
+
   TimedChange as(long otherVersion, boolean nowDefined) {
     return new TimedChange(line, atMs, fromMs, throughMs, otherVersion, nowDefined);
   }

@@ -52,6 +52,7 @@ final class WorkspaceReplay {
   private final List<ChangeLine> made = new ArrayList<>();
   private final Queue<PlanHistory.Span> applies;
   private final List<LoggedChange> log;
+  private final FilledLines filled;
 
   /** The missing changes of single limits, which come between; null until one is needed. */
   private @Nullable Queue<TimedChange> ofLimits;
@@ -79,7 +80,8 @@ final class WorkspaceReplay {
     this.keys = keys;
     this.clocks = clocks;
     this.doubts = doubts;
-    this.log = log;
+    filled = new FilledLines(log, budgets.imagedLimits(), clocks.imageMs(), budgets.changeRule());
+    this.log = filled.log();
     trial = new LimitHistory(budgets.imagedLimits());
     applies = new ArrayDeque<>(plans.applies());
   }
@@ -105,7 +107,12 @@ final class WorkspaceReplay {
         doubts.add(name, clocks.imageMs(), Doubts.FROM_THEN_ON, lacking);
       }
     }
-    return Stream.concat(log.stream(), made.stream()).toList();
+    if (ofLimits != null) {
+      // The PUTs after the last change of the workspace have met it too.
+      limitsAt(input.timeMs());
+    }
+    filled.addTo(budgets.takeovers());
+    return Stream.concat(filled.log().stream(), made.stream()).toList();
   }
 
   /** After {@link #expand}. */
@@ -345,7 +352,11 @@ final class WorkspaceReplay {
               "",
               () ->
                   trial.make(
-                      next.within(reachedMs, reachedMs, reachedMs).as(version, false), true));
+                      filled
+                          .refill(next, trial.latest())
+                          .within(reachedMs, reachedMs, reachedMs)
+                          .as(version, false),
+                      true));
     }
     return trial.latest();
   }

@@ -45,8 +45,8 @@ final class Customer {
   private final Inquiry callers;
   private final PriceList plans;
 
-  /** Otherwise it is deleted now and then. One that returned with a new anchor would start anew. */
   private final boolean movesItsAnchor;
+  private final boolean leavesAndReturns;
 
   private final List<Call<WorkspaceView>> views = new ArrayList<>();
 
@@ -62,7 +62,9 @@ final class Customer {
     this.random = random;
     this.callers = callers;
     this.plans = plans;
-    movesItsAnchor = random.chance(0.7);
+    double kind = random.random().nextDouble();
+    movesItsAnchor = kind < 0.7;
+    leavesAndReturns = kind >= 0.4;
   }
 
   void charge() {
@@ -73,7 +75,7 @@ final class Customer {
     WorkspaceEdit edit = WorkspaceEdit.NONE;
     if (random.chance(0.25)) {
       put(edit.suspending(random.chance(0.4)), null);
-    } else if (!movesItsAnchor && random.chance(0.2)) {
+    } else if (leavesAndReturns && random.chance(0.2)) {
       ask(WorkspaceChange.delete(name, random.chance(0.5), random.random().nextLong()));
     } else {
       edit = edit.onPlan(random.pick(PriceList.NAMES));
@@ -179,7 +181,7 @@ final class Customer {
               mayBeActive && spent(other -> other.start < charge.end) + amount > sizes.getMin();
           case Answer.Refused _, Answer.Closed _ ->
               Set.of(Status.NO_LIMIT, Status.VOIDED).contains(charge.result.answer.status())
-                  && !movesItsAnchor
+                  && leavesAndReturns
                   && met.stream().anyMatch(view -> view.plan() == null);
           default -> false;
         };

@@ -1,0 +1,130 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.Plans;
+import io.tallyhall.ledger.StoredPlan;
+import io.tallyhall.ledger.limits.ChangeRule;
+import io.tallyhall.ledger.limits.FilledPut;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the fields that logged PUTs left out the values that the old cluster gave them. */
+final class FilledLines {
+  /** What stays of a line however it is filled. */
+  private record Id(String place, String name, long timeMs, long version) {
+    static Id of(ChangeLine line) {
+      return new Id(line.place(), line.name(), line.timeMs(), line.version());
+    }
+  }
+
+  private record Put(Request.PutLimit given, FilledPut filled) {}
+
+  private final List<LoggedChange> log;
+  private final Map<Id, Put> puts = new HashMap<>();
+
+  /** As if only single limits had changed since the image. {@link #refill} adds the rest. */
+  FilledLines(List<LoggedChange> log, LimitSet imaged, long imageMs, ChangeRule rule) {
+    this.log = log;
+    var since = new LimitHistory(imaged);
+    List<ChangeLine> lines = LoggedChange.only(ChangeLine.class, log).toList();
+    boolean versioned = lines.stream().allMatch(line -> line.isGrant() || line.version() > 0);
+    Comparator<ChangeLine> order =
+        Comparator.comparingLong((ChangeLine line) -> versioned ? line.version() : 0)
+            .thenComparingLong(ChangeLine::timeMs);
+    for (ChangeLine line : lines.stream().sorted(order).toList()) {
+      boolean isLater =
+          line.version() > 0
+              ? line.version() > imaged.versionOf(line.name())
+              : line.timeMs() > imageMs;
+      if (line.request() instanceof Request.PutLimit logged && !logged.omitted().isEmpty()) {
+        // An undated line says all that its limit was in the end.
+        Request.PutLimit put =
+            line.isDated() && rule != ChangeRule.FORMAT_6 ? logged : logged.withDefaults();
+        FilledPut filled =
+            isLater
+                ? FilledPut.of(put, since.latest())
+                : FilledPut.of(put, imaged, leftBy(line, imaged));
+        puts.put(Id.of(line), new Put(put, filled));
+      }
+      if (isLater && !line.isGrant()) {
+        // The real replay reports what is wrong with a line.
+        new MergeReport()
+            .attempt(
+                "",
+                () ->
+                    since.change(
+                        filled(line).request(), Math.max(line.timeMs(), since.lastChangeMs())));
+      }
+    }
+  }
+
+  /** The same for the lines of plans, which are in order of time. */
+  static List<PlanLine> ofPlans(List<PlanLine> lines, Plans imaged, long imageMs, ChangeRule rule) {
+    Plans before = new Plans();
+    Plans since = new Plans();
+    imaged.items().forEach(since::add);
+    List<PlanLine> filled = new ArrayList<>();
+    for (PlanLine line : lines) {
+      PlanChange change =
+          rule == ChangeRule.FORMAT_6 ? line.request().withDefaults() : line.request();
+      Plans plans = line.timeMs() < imageMs ? before : since;
+      StoredPlan stored = plans.get(change.plan());
+      if (stored != null && change.action() instanceof PlanChange.Put put) {
+        change =
+            new PlanChange(
+                change.plan(), put.filledFrom(stored.plan(), stored.isDefault()), change.terms());
+      }
+      plans.makeAgain(change, line.version());
+      filled.add(
+          new PlanLine(
+              line.place(), change.withDefaults(), line.sentAtMs(), line.timeMs(), line.version()));
+    }
+    return filled;
+  }
+
+  /** Once it is known which limits the change met. */
+  TimedChange refill(TimedChange change, LimitSet met) {
+    puts.computeIfPresent(
+        Id.of(change.line()), (_, put) -> new Put(put.given, FilledPut.of(put.given, met)));
+    return change.of(filled(change.line()));
+  }
+
+  List<LoggedChange> log() {
+    return log.stream().map(each -> each instanceof ChangeLine line ? filled(line) : each).toList();
+  }
+
+  /** Notes each PUT that brought a deleted limit back on another calendar. */
+  void addTo(Takeovers takeovers) {
+    LoggedChange.only(ChangeLine.class, log)
+        .forEach(
+            line -> {
+              Put put = puts.get(Id.of(line));
+              if (put != null && put.filled.predecessor() instanceof Limit old) {
+                takeovers.add(filled(line), old.spec());
+              }
+            });
+  }
+
+  private ChangeLine filled(ChangeLine line) {
+    Put put = puts.get(Id.of(line));
+    return put == null || !(line.request() instanceof Request.PutLimit)
+        ? line
+        : line.asking(put.filled.put());
+  }
+
+  private static @Nullable Limit leftBy(ChangeLine line, LimitSet imaged) {
+    return line.version() == imaged.versionOf(line.name())
+        ? imaged.live(line.name())
+        : imaged.namesakes(line.name()).stream()
+            .filter(it -> it.wasLiveAt(line.timeMs()))
+            .findAny()
+            .orElse(imaged.live(line.name()));
+  }
+}
