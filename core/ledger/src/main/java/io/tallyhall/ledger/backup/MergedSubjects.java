@@ -296,6 +296,9 @@ final class MergedSubjects {
     row.follow(budgets.limitSet());
     long endMs = counted.budget.period.endMs();
     long fromMs = Math.max(counted.budget.period.startMs(), budgets.homes().firstTimeMs());
+    if (endMs <= fromMs) {
+      return;
+    }
     for (long changeMs : timesOfSizes(row, fromMs, endMs).filter(it -> it > fromMs).toArray()) {
       if (limit.wasLiveAt(changeMs - 1) && limit.spec().keepsWork()) {
         long size = sizeAt(changeMs - 1, row, limit, endMs);
