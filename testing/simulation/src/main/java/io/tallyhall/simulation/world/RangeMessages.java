@@ -51,9 +51,18 @@ public final class RangeMessages {
     return lastClaimant;
   }
 
+  /** The message that a key has ended is lost together with reports. */
+  private static Kind kindOf(byte[] message) {
+    return switch (message[0]) {
+      case 'P' -> Kind.PLANS;
+      case 'E' -> Kind.REPORT;
+      default -> Kind.values()[message[KIND_OFFSET]];
+    };
+  }
+
   public RangeMessenger around(Machine sender, RangeMessenger messenger) {
     return (to, message) -> {
-      Kind kind = message[0] == 'P' ? Kind.PLANS : Kind.values()[message[KIND_OFFSET]];
+      Kind kind = kindOf(message);
       lastClaimant = kind == Kind.CLAIMS ? sender : lastClaimant;
       if (losses.stream().anyMatch(kinds -> kinds.contains(kind))) {
         return;
