@@ -106,7 +106,8 @@ final class FilledLines {
         .forEach(
             line -> {
               Put put = puts.get(Id.of(line));
-              if (put != null && put.filled.predecessor() instanceof Limit old) {
+              Limit old = put == null ? null : put.filled.predecessor();
+              if (old != null) {
                 takeovers.add(filled(line), old.spec());
               }
             });
