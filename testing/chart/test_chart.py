@@ -7,6 +7,7 @@ import json
 import os
 import re
 import shlex
+import shutil
 import ssl
 import subprocess
 import tempfile
@@ -25,9 +26,9 @@ LAUNCHER = "./tallyhall"
 RESERVE = "reserve acme k tokens=7 --ttl-ms 3600000 --json"
 
 
-def render(*values: str) -> subprocess.CompletedProcess[str]:
+def render(*values: str, chart: str = "deploy/chart") -> subprocess.CompletedProcess[str]:
     sets = [f"--set={each}" for each in values]
-    command = ["helm", "template", "limits", "deploy/chart", "--namespace=shop", *sets]
+    command = ["helm", "template", "limits", chart, "--namespace=shop", *sets]
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
@@ -145,3 +146,26 @@ def test_a_bad_value_is_named(value: str) -> None:
     refused = render("image=tallyhall", value)
     assert refused.returncode != 0
     assert value.partition("=")[0] in refused.stderr
+
+
+@pytest.mark.parametrize(
+    ("unready", "is_refused"),
+    [([], False), ([0], True), ([1], True), ([2], False), ([0, 1, 2], False)],
+)
+def test_an_upgrade_stops_no_pod_beside_an_unready_one(
+    unready: list[int], is_refused: bool, tmp_path: Path
+) -> None:
+    pods = [
+        {
+            "metadata": {"name": f"limits-{i}"},
+            "status": {"conditions": [{"type": "Ready", "status": str(i not in unready)}]},
+        }
+        for i in range(3)
+    ]
+    found = json.dumps({"name": "limits", "count": 3, "pods": pods})
+    chart = shutil.copytree("deploy/chart", tmp_path / "chart")
+    (chart / "templates/check.yaml").write_text(
+        '{{ include "tallyhall.refuseSecondOutage" (fromJson `' + found + "`) }}"
+    )
+    rendered = render("image=tallyhall", chart=str(chart))
+    assert (rendered.returncode != 0) == ("is not ready" in rendered.stderr) == is_refused

@@ -1,10 +1,19 @@
 {{- $domain := include "tallyhall.domain" . }}
 {{- $name := .Release.Name }}
+{{- $settings := include "tallyhall.podSettings" . }}
+{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace $name }}
+  {{- if not (or $.Values.upgradeBesideUnreadyPod (eq $settings (dig "annotations" "tallyhall/pod-settings" "" .metadata))) }}
+    {{- $pods := (lookup "v1" "Pod" $.Release.Namespace "").items }}
+    {{- include "tallyhall.refuseSecondOutage" (dict "name" $name "count" .spec.replicas "pods" $pods) }}
+  {{- end }}
+{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: {{ $name }}
   labels: {{- include "tallyhall.labels" . | nindent 4 }}
+  annotations:
+    tallyhall/pod-settings: {{ quote $settings }}
 spec:
   serviceName: {{ $name }}-nodes
   replicas: {{ .Values.nodes }}

@@ -1,0 +1,15 @@
+# An upgrade of the chart stopped a node beside a dead one
+
+**Found by** a model that tested release 0.6.0 on real processes.
+
+**How it showed.** With the first pod's machine dead, Kubernetes' own controller restarted the other two, and no node decided for 4.2 s.
+
+**Cause.** With parallel pods, the controller waits only for those of a higher number.
+
+**Fix.** The chart looks at the pods, and refuses such an upgrade. A change of only `nodes` passes, and so does one after a bad image has stopped at the last pod. A node that dies once the restarts have begun is still not waited for.
+
+**Not chosen.** Ordered pods would never start, since no node is ready alone. A hook that asks `status` would need a token in the cluster.
+
+**Cost.** Helm must be allowed to list pods. An upgrade that is meant to mend an unready pod may need `upgradeBesideUnreadyPod`.
+
+**Tests.** `test_an_upgrade_stops_no_pod_beside_an_unready_one` covers the rule, but not the look-up.
