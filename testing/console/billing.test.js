@@ -180,7 +180,7 @@ test("does not overwrite a change that somebody made meanwhile", async () => {
   await field("Size").fill("7");
   await press("Review");
   await api("PUT", "workspaces/acme/limits/images", { ...LIMITS.images, limit: 500 });
-  await confirm("to 7?", "Nothing was changed. conflict");
+  await confirm("to 7?", "Nothing was changed. Somebody else has changed it");
   assert.equal((await usage("images")).limit, 500);
 });
 

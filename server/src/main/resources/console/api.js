@@ -7,6 +7,7 @@ import { clickEnded } from "./patch.js";
 
 /** The server's message for these speaks of charging, which misleads about a read. */
 const UNDECIDED = ["busy", "moving", "unknown"];
+const MAX_HOLD_PAGES = 10;
 
 /** The call had no answer, or none that decides it. */
 export class Undecided extends Error {}
@@ -63,9 +64,15 @@ export async function call(path, { body, method, headers, tolerated = [] } = {})
       ? new Undecided(
           "The cluster cannot answer now. The Nodes view shows whether part of it is down.",
         )
-      : new Error(`${answer.status}: ${answer.message}`);
+      : new Error(`${answer.status}: ${answer.message}${advice(answer.message)}`);
   }
   return answer;
+}
+
+function advice(refusal = "") {
+  return refusal.includes("only in its own workspace")
+    ? ". Go to Workspace, and open your workspace by its name."
+    : "";
 }
 
 /**
@@ -90,4 +97,9 @@ export async function pages(path, field, mostPages, query = {}) {
     cursor = page.next_cursor;
   } while (cursor && ++read < mostPages);
   return { items, more: Boolean(cursor) };
+}
+
+/** @param {string} workspace */
+export function openHolds(workspace) {
+  return pages(`${pathOf(workspace)}/holds`, "holds", MAX_HOLD_PAGES, { page_size: "1000" });
 }

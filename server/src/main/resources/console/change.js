@@ -1,12 +1,17 @@
 /** The dialog through which every change is made: fill in, review, confirm. */
 import { call, Undecided } from "./api.js";
-import { element, heading, note, verdict } from "./widgets.js";
+import { forget, mayResend, remember, unansweredAt } from "./unanswered.js";
+import { element, heading, instant, note, verdict } from "./widgets.js";
 
-/** @typedef {{summary: string, effect: string, method: string, path: string, body?: object, done: (answer: any) => string}} Change */
+/** @typedef {{summary: string, effect: string, method: string, path: string, body?: any, addsUp?: boolean, done: (answer: any) => string}} Change */
 /** @typedef {{title: string, fields: Record<string, HTMLElement>, review: () => Change}} Draft */
+/** @typedef {import("./unanswered.js").Unanswered} Unanswered */
 
 const IN_DOUBT =
   "It is not known whether the change was made. Confirm again to find out; it cannot be made twice.";
+
+// A dialog is for the customer whose page it was opened on.
+addEventListener("hashchange", () => document.querySelector("dialog")?.close());
 
 /**
  * A refresh keeps the first button that it drew, so `prepare` must read whatever may have changed.
@@ -81,18 +86,65 @@ async function open(prepare) {
   }
 
   /** @param {Draft} draft */
-  function review({ title, review }) {
-    const change = review();
-    const send = sender(change);
+  function review(draft) {
+    const change = draft.review();
+    const earlier = unansweredAt(change.path);
+    if (!earlier) {
+      offer(draft.title, change, [verdict(change.summary), note(change.effect)]);
+      return;
+    }
+    const dismiss = () => {
+      forget(earlier);
+      review(draft);
+    };
+    /** @param {string} advice */
+    const warning = (advice) => [
+      element(
+        "p",
+        { className: "warning" },
+        `First settle this grant of ${instant(new Date(earlier.sentAt).toISOString())}, whose answer was not seen:`,
+      ),
+      verdict(earlier.summary),
+      note(advice),
+      element(
+        "p",
+        {},
+        element(
+          "button",
+          { type: "button", onclick: (event) => event.detail < 2 && dismiss() },
+          "Forget it",
+        ),
+      ),
+    ];
+    if (mayResend(earlier)) {
+      offer(draft.title, { ...change, body: earlier.body }, warning(IN_DOUBT), earlier);
+    } else {
+      const advice = `It is too old to send again. Look for “${earlier.body.key}” among the grants.`;
+      show([heading(draft.title), ...warning(advice)], close());
+    }
+  }
+
+  /**
+   * @param {string} title
+   * @param {Change} change
+   * @param {Node[]} question
+   * @param {Unanswered} [earlier] if it has been sent before
+   */
+  function offer(title, change, question, earlier) {
+    const { summary, path, body, addsUp } = change;
+    const kept = addsUp ? (earlier ?? { summary, path, body, sentAt: Date.now() }) : undefined;
+    const send = sender(change, Boolean(earlier), kept);
     const leave = close();
     const confirm = async () => {
       leave.textContent = "Close";
-      show([heading(title), verdict(change.done(await send()))], close("Close"));
+      const result = verdict(change.done(await send()));
+      if (kept && dialog.open) {
+        forget(kept);
+      }
+      const rest = earlier ? [note("The grant that you have just entered was not sent.")] : [];
+      show([heading(title), result, ...rest], close("Close"));
     };
-    show([heading(title), verdict(change.summary), note(change.effect)], leave, [
-      "Confirm",
-      confirm,
-    ]);
+    show([heading(title), ...question], leave, ["Confirm", confirm]);
   }
 
   document.body.append(dialog);
@@ -117,29 +169,52 @@ async function open(prepare) {
 /**
  * Every try has the same key, so the change is made at most once.
  * @param {Change} change
+ * @param {boolean} inDoubt whether an earlier try may have been made
+ * @param {Unanswered} [kept] what to remember of it meanwhile
  */
-function sender({ method, path, body }) {
+function sender({ method, path, body }, inDoubt, kept) {
   const headers = method === "PUT" ? { "idempotency-key": newKey() } : undefined;
-  let inDoubt = false;
+  let mayBeMade = inDoubt;
   return async () => {
-    const answer = await call(path, { method, body, headers, tolerated: ["forbidden"] }).catch(
-      (error) => {
-        if (error instanceof Undecided) {
-          inDoubt = true;
-          throw new Error(IN_DOUBT);
-        }
-        return { ok: false, message: error.message };
-      },
-    );
+    if (kept) {
+      remember(kept);
+    }
+    const answer = await call(path, {
+      method,
+      body,
+      headers,
+      tolerated: ["forbidden", "conflict"],
+    }).catch((error) => {
+      if (error instanceof Undecided) {
+        mayBeMade = true;
+        throw new Error(IN_DOUBT);
+      }
+      return { ok: false, message: error.message };
+    });
     if (answer.ok) {
       return answer;
     }
-    const reason =
-      answer.status === "forbidden"
-        ? "This needs a token with the scope “billing” for this workspace."
-        : answer.message;
+    if (kept && !mayBeMade) {
+      forget(kept);
+    }
     throw new Error(
-      `${inDoubt ? "The earlier try may have been made." : "Nothing was changed."} ${reason}`,
+      `${mayBeMade ? "The earlier try may have been made." : "Nothing was changed."} ${reason(answer, body)}`,
     );
   };
+}
+
+/**
+ * @param {{status?: string, message: string}} refusal
+ * @param {{if_version?: number}} [body]
+ */
+function reason({ status, message }, body) {
+  if (status === "forbidden") {
+    return "This needs a token with the scope “billing” for this workspace.";
+  }
+  if (status !== "conflict") {
+    return message;
+  }
+  return body?.if_version !== undefined && message.includes("version")
+    ? "Somebody else has changed it meanwhile. Close this, and start again."
+    : `It was refused: ${message}.`;
 }

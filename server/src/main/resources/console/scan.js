@@ -6,6 +6,8 @@ const PAGE_SIZE = "1000";
 const FIRST_WAIT_MS = 1_000;
 /** A list is read again only after a pause of this many times what reading it took. */
 const REST_FACTOR = 30;
+/** A read may have been slow for a passing reason. */
+const MOST_REST_MS_PER_ITEM = 1;
 
 /** @typedef {{items: any[], state: "reading" | "whole" | "cut short", since: string}} Scanned */
 
@@ -43,7 +45,12 @@ export function scan(root, path, field, mostItems) {
     known = { items, state: cursor ? "cut short" : "whole", since };
     items = [];
     cursor = "";
-    restsUntil = performance.now() + REST_FACTOR * (performance.now() - began);
+    restsUntil =
+      performance.now() +
+      Math.min(
+        REST_FACTOR * (performance.now() - began),
+        MOST_REST_MS_PER_ITEM * known.items.length,
+      );
   }
 
   return async () => {
@@ -56,6 +63,9 @@ export function scan(root, path, field, mostItems) {
           reading = null;
         });
       await Promise.race([reading, new Promise((resume) => setTimeout(resume, FIRST_WAIT_MS))]);
+    } else {
+      // What is known must not pass for current once the node has stopped answering.
+      await call(`${path}?page_size=1`);
     }
     if (failure) {
       throw failure;

@@ -38,9 +38,9 @@ export function swatch(colour) {
   return made;
 }
 
-/** @param {number} value */
+/** @param {number | bigint} value */
 export function count(value) {
-  return Math.round(value).toLocaleString("en");
+  return (typeof value === "bigint" ? value : Math.round(value)).toLocaleString("en");
 }
 
 /**

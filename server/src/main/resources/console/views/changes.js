@@ -1,6 +1,7 @@
 /** The changes that the console can make. Each gives its button. */
 import { call, pathOf } from "../api.js";
 import { amountField, amountIn, changeButton, newKey } from "../change.js";
+import { withoutSpaces } from "../pasted.js";
 import { amounts, count, element, instant } from "../widgets.js";
 import { describeLimit } from "./limit-terms.js";
 
@@ -29,13 +30,33 @@ export function resizeButton(workspace, name) {
   });
 }
 
+/**
+ * @param {import("./limit-terms.js").Limit[]} limits
+ * @param {{limits: Record<string, {limit: number}>}} [plan] unless the token may not read it
+ */
+function newSizes(limits, plan) {
+  if (!plan) {
+    return "A size that was set by hand is replaced too.";
+  }
+  return limits
+    .filter(
+      ({ name, limit }) => Object.hasOwn(plan.limits, name) && plan.limits[name].limit !== limit,
+    )
+    .map(
+      ({ name, limit }) =>
+        `“${name}” goes from ${count(limit)} to ${count(plan.limits[name].limit)}.`,
+    )
+    .join(" ");
+}
+
 /** @param {string} workspace */
 export function planButton(workspace) {
   const path = pathOf(workspace);
   return changeButton("Change plan…", "Change plan", async () => {
     // A token for one workspace may change its plan, but may not list the plans.
-    const [settings, { plans }] = await Promise.all([
+    const [settings, { limits }, { plans }] = await Promise.all([
       call(path),
+      call(`${path}/limits`),
       call("plans", { tolerated: ["forbidden"] }),
     ]);
     if (plans?.length === 0) {
@@ -54,7 +75,10 @@ export function planButton(workspace) {
       fields: { Plan: choice },
       review: () => ({
         summary: `Move “${workspace}” from ${settings.plan ? `“${settings.plan}”` : "no plan"} to “${choice.value}”?`,
-        effect: `It gets that plan's limits at once, and loses the other limits of its last plan.${settings.pending?.plan ? ` The change to “${settings.pending.plan}” that waits is cancelled.` : ""}`,
+        effect: `It gets that plan's limits at once, and loses the other limits of its last plan. ${newSizes(
+          limits,
+          plans?.find((/** @type {{name: string}} */ { name }) => name === choice.value),
+        )}${settings.pending?.plan ? ` The change to “${settings.pending.plan}” that waits is cancelled.` : ""}`,
         method: "PUT",
         path,
         body: { plan: choice.value, if_version: settings.version },
@@ -81,6 +105,9 @@ export function grantButton(workspace, name) {
     );
     const key = element("input", { value: newKey(), required: true });
     const review = () => {
+      if (amountIn(amount) === 0) {
+        throw new Error("A grant must be at least 1.");
+      }
       const expiry = lasts.value === "day" ? `${day.value}T00:00:00Z` : lasts.value;
       return {
         summary: `Add ${count(amountIn(amount))} to “${name}” of “${workspace}”?`,
@@ -89,7 +116,12 @@ export function grantButton(workspace, name) {
           : "What is unspent ends with this period.",
         method: "POST",
         path: `${pathOf(workspace)}/limits/${name}/grants`,
-        body: { key: key.value, amount: amountIn(amount), ...(expiry && { expires_at: expiry }) },
+        addsUp: true,
+        body: {
+          key: withoutSpaces(key.value),
+          amount: amountIn(amount),
+          ...(expiry && { expires_at: expiry }),
+        },
         done: (/** @type {any} */ answer) =>
           `${answer.replayed ? "This key has already granted" : "Granted"} ${count(answer.amount)}.`,
       };

@@ -24,6 +24,7 @@ export function customer(workspace, settings, limits, usage) {
       resizeButton(workspace, limit.name),
       ...(takesGrants(limit) ? [grantButton(workspace, limit.name)] : []),
     );
+  const removed = usage.filter((row) => row.deleted);
   const ofSubjects = limits.filter(({ per }) => per);
   const subjects = [
     heading("Limits for each subject or member"),
@@ -43,7 +44,14 @@ export function customer(workspace, settings, limits, usage) {
     ),
     ...warnings(settings).map((text) => element("p", { className: "warning" }, text)),
     heading("Usage"),
-    usageTable(usage, limits, buttons),
+    usageTable(
+      usage.filter((row) => !row.deleted),
+      limits,
+      buttons,
+    ),
+    ...(removed.length > 0
+      ? [heading("Limits that were removed or replaced"), usageTable(removed, [])]
+      : []),
     ...(ofSubjects.length > 0 ? subjects : []),
     ...(settings.itemise
       ? []

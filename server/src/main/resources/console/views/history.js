@@ -15,7 +15,7 @@ import {
 } from "../widgets.js";
 
 /** @typedef {{start: string, labels: Record<string, string>, amounts: import("../api.js").Amounts}} Row */
-/** @typedef {{name: string, total: number, byStart: Map<number, number>}} Series */
+/** @typedef {{name: string, total: bigint, byStart: Map<number, number>}} Series */
 
 const DAYS = { lengthMs: 86_400_000, kept: 40 };
 const HOURS = { lengthMs: 3_600_000, kept: 48 };
@@ -59,6 +59,7 @@ export function historyPlot(workspace) {
     plots,
   );
   let reads = 0;
+  let hasHistory = false;
   let readAt = Number.NEGATIVE_INFINITY;
 
   async function read() {
@@ -70,7 +71,10 @@ export function historyPlot(workspace) {
       group && !LABEL_NAME.test(group)
         ? [note("A label's name has only small letters, digits, “_”, “.” and “-”.")]
         : await call(`${pathOf(workspace)}/usage/history?${query}`).then(
-            ({ history }) => draw(history, group, by.value ? HOURS : DAYS),
+            ({ history }) => {
+              hasHistory ||= history.length > 0;
+              return draw(history, group, by.value ? HOURS : DAYS);
+            },
             (error) => [
               element("p", { className: "warning" }, `This could not be read. ${error.message}`),
             ],
@@ -84,8 +88,9 @@ export function historyPlot(workspace) {
     root,
     /** @param {boolean} itemises */
     refresh(itemises) {
-      root.hidden = !itemises;
-      if (itemises && performance.now() - readAt >= READ_EVERY_MS) {
+      // What was itemised before a change of plan is still kept.
+      root.hidden = !itemises && !hasHistory;
+      if (performance.now() - readAt >= READ_EVERY_MS) {
         read();
       }
     },
@@ -126,18 +131,18 @@ function draw(rows, label, step) {
 function seriesOf(rows, meter, label) {
   /** @type {(name: string, own: Row[]) => Series & {own: Row[]}} */
   const sum = (name, own) => {
-    const series = { name, own, total: 0, byStart: new Map() };
+    const series = { name, own, total: 0n, byStart: new Map() };
     for (const { start, amounts } of own) {
       const [ms, amount] = [Date.parse(start), amountOf(amounts, meter)];
       series.byStart.set(ms, (series.byStart.get(ms) ?? 0) + amount);
-      series.total += amount;
+      series.total += BigInt(amount);
     }
     return series;
   };
   const all = [...Map.groupBy(rows, (row) => Object.values(row.labels)[0])]
     .map(([value, own]) => sum(value ?? (label ? `(no ${label})` : meter), own))
     .filter((series) => series.total > 0)
-    .sort((a, b) => b.total - a.total);
+    .sort((a, b) => Number(b.total - a.total));
   const rest = all.length > COLOURS.length ? all.splice(COLOURS.length - 1) : [];
   return rest.length > 0
     ? [
@@ -181,11 +186,11 @@ function plot(meter, label, series, starts, named) {
       }
     }
   }
-  const total = series.reduce((sum, each) => sum + each.total, 0);
+  const total = series.reduce((sum, each) => sum + each.total, 0n);
   const legend = table(series, {
     [`Label ${label}`]: (each) =>
       element("span", {}, swatch(COLOURS[series.indexOf(each)]), each.name),
-    Total: (each) => each.total,
+    Total: (each) => element("span", { className: "number" }, count(each.total)),
   });
   return element(
     "figure",

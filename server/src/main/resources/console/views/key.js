@@ -1,4 +1,4 @@
-import { call, pathOf } from "../api.js";
+import { call, openHolds, pathOf } from "../api.js";
 import { withoutSpaces } from "../pasted.js";
 import { patch } from "../patch.js";
 import {
@@ -63,15 +63,12 @@ async function describe(workspace, key) {
   if (found.status === "invalid") {
     return [verdict(`No such key can exist: ${found.message}.`)];
   }
-  /** @type {Node[]} */
-  const grants = (granted.grants ?? []).map((/** @type {any} */ grant) =>
-    verdict(
-      `Granted once: ${count(grant.amount)} added to “${grant.name}”, in the period from ${instant(grant.period_start)}.`,
-    ),
+  const grants = await Promise.all(
+    (granted.grants ?? []).map((/** @type {any} */ grant) => describeGrant(workspace, key, grant)),
   );
   if (found.status === "found") {
     return [
-      verdict(outcome(found)),
+      verdict(outcome(found, found.hold === "open" ? await heldBy(workspace, key) : undefined)),
       ...refund(workspace, key, found),
       ...(mayHaveLaterWork(found) ? await laterWork(workspace, key) : []),
       ...grants,
@@ -135,6 +132,36 @@ function refund(workspace, key, { billed, refunded, refunded_at: refundedAt }) {
   return Object.values(billed).some((amount) => amount > 0) ? [offer] : [];
 }
 
+/**
+ * @param {string} workspace
+ * @param {string} key
+ * @param {{name: string, amount: number, period_start: string}} grant
+ */
+async function describeGrant(workspace, key, { name, amount, period_start: start }) {
+  const rest = await call(`${pathOf(workspace)}/limits/${name}/grants`).then(
+    ({ grants }) => {
+      const left = grants.find((/** @type {{key: string}} */ it) => it.key === key)?.left;
+      return left
+        ? `${count(left)} of it are left.`
+        : "Nothing is left of it: it was spent or taken back, or has expired.";
+    },
+    () => "What is left of it could not be read.",
+  );
+  return verdict(
+    `Granted once: ${count(amount)} added to “${name}”, in the period from ${instant(start)}. ${rest}`,
+  );
+}
+
+/**
+ * A look-up gives only what was reserved, and a report may have made the hold larger.
+ * @param {string} workspace
+ * @param {string} key
+ */
+async function heldBy(workspace, key) {
+  const holds = await openHolds(workspace).catch(() => null);
+  return holds?.items.find((hold) => hold.key === key)?.amounts;
+}
+
 /** @param {any} found */
 function mayHaveLaterWork({ decision, hold }) {
   return decision !== "allowed" || (hold && hold !== "open");
@@ -186,8 +213,11 @@ async function recordKey(key) {
   return `record:${Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }
 
-/** @param {any} found */
-function outcome(found) {
+/**
+ * @param {any} found
+ * @param {import("../api.js").Amounts} [held]
+ */
+function outcome(found, held) {
   const asked = amounts(found.amounts ?? {});
   switch (found.hold ?? found.decision) {
     case "allowed":
@@ -195,7 +225,9 @@ function outcome(found) {
     case "committed":
       return `Charged once: ${amounts(found.billed)}, on a hold of ${asked}.${excess(found)}`;
     case "open":
-      return `Not charged yet: ${asked} are held.`;
+      return held
+        ? `Not charged yet: ${amounts(held)} are held.`
+        : `Not charged yet: ${asked} were reserved, and the hold may have grown since.`;
     case "released":
       return `Not charged under this key: the hold of ${asked} was released.`;
     case "expired":

@@ -1,4 +1,5 @@
 import { call, pathOf } from "../api.js";
+import { withoutSpaces } from "../pasted.js";
 import { patch } from "../patch.js";
 import { scan } from "../scan.js";
 import { address, addressForm, count, element, heading, note, pager, table } from "../widgets.js";
@@ -27,7 +28,11 @@ export const subjectView = (parameters) => {
     if (!limits) {
       patch(result, ...noWorkspace("subject", workspace));
     } else if (subject) {
-      patch(result, ...(await usageOf(workspace, limits, subject, member)));
+      patch(
+        result,
+        ...spaceWarning(workspace, subject, member),
+        ...(await usageOf(workspace, limits, subject, member)),
+      );
     } else {
       patch(result, ...(await largest.read(limits)));
     }
@@ -35,6 +40,20 @@ export const subjectView = (parameters) => {
   const form = addressForm("subject", parameters, ["workspace", "subject", "member"]);
   return { root: element("section", {}, form, result, largest.root), refresh };
 };
+
+/**
+ * Any name has a budget, so a stray space shows one that nobody has used.
+ * @param {string} workspace
+ * @param {string} subject
+ * @param {string} member
+ */
+function spaceWarning(workspace, subject, member) {
+  const guess = { workspace, subject: withoutSpaces(subject), member: withoutSpaces(member) };
+  const link = element("a", { href: address("subject", guess) }, "Try it without");
+  return guess.subject === subject && guess.member === member
+    ? []
+    : [element("p", { className: "warning" }, "This name has a space at one end. ", link)];
+}
 
 /**
  * @param {string} workspace

@@ -2,7 +2,7 @@ import { count, element, instant, remark, table } from "../widgets.js";
 import { describeLimit } from "./limit-terms.js";
 
 /** @typedef {import("./limit-terms.js").Limit} Limit */
-/** @typedef {{name: string, meter: string, limit: number, used?: number, in_window?: number, held: number, remaining: number, overage: number, refunded: number, next_limit?: number, period_start: string | null, period_end: string | null}} Usage */
+/** @typedef {{name: string, meter: string, limit: number, used?: number, in_window?: number, held: number, remaining: number, overage: number, refunded: number, next_limit?: number, deleted?: boolean, period_start: string | null, period_end: string | null}} Usage */
 
 /**
  * Its work and its holds together.
@@ -41,7 +41,9 @@ export function usageTable(usage, limits, buttons) {
         ? row.limit
         : remark(
             row.limit,
-            `${row.period_end ? "next period" : "falls to"} ${count(row.next_limit)}`,
+            row.period_end
+              ? `next period ${count(row.next_limit)}, plus any credit`
+              : `falls to ${count(row.next_limit)}`,
           ),
     Used: (row) => {
       if (row.in_window !== undefined) {

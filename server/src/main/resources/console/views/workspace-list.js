@@ -50,13 +50,20 @@ export function workspaceList() {
         : `${count(sorted.length)} names have been read so far…`;
     patch(
       results,
-      ...(known?.state === "whole" ? [] : [element("p", { className: "warning" }, gap)]),
+      known?.state === "whole"
+        ? note(`Read from ${known.since} on.`)
+        : element("p", { className: "warning" }, gap),
       list,
     );
   }
 
   async function refresh() {
-    const now = await read();
+    const now = await read().catch((error) => {
+      if (!known) {
+        patch(results, note("The list could not be read."));
+      }
+      throw error;
+    });
     if (now !== known || now.items.length !== sorted.length) {
       known = now;
       sorted = now.items.toSorted(BY_NAME);

@@ -1,4 +1,4 @@
-import { call, pages, pathOf } from "../api.js";
+import { call, openHolds, pages, pathOf } from "../api.js";
 import { patch } from "../patch.js";
 import {
   address,
@@ -25,7 +25,6 @@ import { workspaceList } from "./workspace-list.js";
 /** @typedef {{range: number, name: string, free: number, used: number}} Allotment */
 
 const MAX_RANGES = 256;
-const MAX_HOLD_PAGES = 10;
 const LISTS_WAIT_MS = 1_000;
 const PERCENT = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 1 });
 
@@ -88,7 +87,7 @@ function workspaceDetails(workspace) {
   async function readLists(usage, limits) {
     const asOf = `Read from ${clock()} on.`;
     const [held, allotted] = await Promise.all([
-      pages(`${path}/holds`, "holds", MAX_HOLD_PAGES, { page_size: "1000" }),
+      openHolds(workspace),
       pages(`${path}/allotments`, "allotments", MAX_RANGES),
       grantList(workspace, limits).then((list) => patch(grants, ...list)),
     ]);
@@ -102,7 +101,12 @@ function workspaceDetails(workspace) {
       note(asOf),
       ...unread(held.more, `${count(held.items.length)} holds`),
     );
-    holds.show(largestFirst(held.items, usage));
+    holds.show(
+      largestFirst(
+        held.items,
+        usage.filter((row) => !row.deleted),
+      ),
+    );
     const [home] = allotted.items;
     patch(
       allotmentsTitle,
@@ -117,7 +121,7 @@ function workspaceDetails(workspace) {
   }
   async function read() {
     const [{ usage }, { limits }, settings] = await Promise.all(
-      ["/usage", "/limits", "?include_deleted=true"].map((part) =>
+      ["/usage?include_deleted=true", "/limits", "?include_deleted=true"].map((part) =>
         call(path + part, { tolerated: ["not_found"] }),
       ),
     );
