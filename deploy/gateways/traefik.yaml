@@ -42,6 +42,8 @@ http:
       headers:
         customRequestHeaders:
           Authorization: ""
+          # Some servers would read a user's header of this name as Tallyhall-Key.
+          Tallyhall_Key: ""
 
   services:
     application:

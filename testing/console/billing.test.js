@@ -266,6 +266,10 @@ test("changes nothing with a token that may only read", async () => {
   assert.equal((await api("GET", "workspaces/acme")).plan, "pro");
 });
 
+test("offers that token no change", { todo: "no call tells a token its scopes" }, async () => {
+  assert.equal(await page.getByRole("button", { name: "Change plan" }).count(), 0);
+});
+
 test("refunds and changes the plan with a token that may only bill", async () => {
   await useToken(createToken("billing"));
   await open("key?workspace=acme&key=c");

@@ -212,10 +212,11 @@ def test_a_charge_that_comes_through_after_a_short_outage_is_refunded(
 ) -> None:
     cluster.limit("slow", "requests", 100)
     request = envoy.encode(descriptor(workspace="slow", meter="requests"))
+    refunds = cluster.metric("gateway_refunds_total")
 
     def gives_up_on_a_charge() -> bool:
         assert envoy.send(request, 0.2)["overallCode"] != "OK"
-        return cluster.metric("gateway_refunds_total") > 0
+        return cluster.metric("gateway_refunds_total") > refunds
 
     cluster.slow_disks(400)
     until(gives_up_on_a_charge)

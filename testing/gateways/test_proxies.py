@@ -124,6 +124,7 @@ def test_a_users_own_headers_change_nothing(cluster: Cluster, workspace: str, na
         ("Tallyhall-Amount", "0"),
         ("Tallyhall-Epoch", "99"),
         ("Tallyhall-Key", "theirs"),
+        ("Tallyhall_Key", "theirs"),
         ("X-Request-Id", "same"),
     ]
     hop_by_hop = [("Connection", "Tallyhall-Subject, Tallyhall-Meter")]

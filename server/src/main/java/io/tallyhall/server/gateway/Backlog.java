@@ -47,6 +47,7 @@ public final class Backlog {
   public Backlog(long heapBytes, Path dataFolder) throws IOException {
     mostOpen = heapBytes / HEAP_BYTES_PER_BYTE / FOLLOW_UP_BYTES;
     files = new FollowUpFiles(dataFolder.resolve(FOLDER));
+    storedBytes = files.bytes();
   }
 
   public long inMemory() {
