@@ -95,7 +95,8 @@ final class LimitChanges {
     if (period == null) {
       return null;
     }
-    String noRoom = ledger.usesFormat7() ? new LimitBounds(limitSet).refusal(put.terms()) : null;
+    String noRoom =
+        ledger.usesFormat7() ? new LimitBounds(limitSet).refusal(put.terms(), period, nowMs) : null;
     if (noRoom != null) {
       return invalid("name: " + noRoom);
     }

@@ -9,6 +9,8 @@ import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitBounds;
+import io.tallyhall.ledger.limits.Pauses;
 import io.tallyhall.ledger.limits.Period;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,8 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     }
     if (ledger.usesFormat7()) {
       AlertRules.keepListsOfEndedPeriods(account, limit, ledger.timeMs());
+    } else {
+      limit = LimitBounds.withRoomInFormat6(account.limitSet(), limit, current, ledger.timeMs());
     }
     account.caps().resize(stamped(limit), current, rule, ledger.timeMs());
     if (!limit.spec().isPooled()) {
@@ -90,6 +94,7 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
   private Limit stamped(Limit limit) {
     Limit before = account.limitSet().find(limit.name(), limit.spec());
     boolean switched = ledger.isUpgraded() && before != null && before.live() != limit.live();
-    return switched ? limit.switchedAt(ledger.timeMs()) : limit;
+    int mostPauses = ledger.usesFormat7() ? Pauses.MOST_KEPT : Pauses.MAX_SPANS;
+    return switched ? limit.switchedAt(ledger.timeMs(), mostPauses) : limit;
   }
 }

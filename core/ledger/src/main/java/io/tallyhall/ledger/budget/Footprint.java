@@ -32,6 +32,7 @@ public record Footprint(
   private static final int TEXT_BYTES = 44;
   static final int LIMIT_BYTES = 248;
   private static final int PAUSE_BYTES = 48;
+  private static final int PEAK_BYTES = 64;
   private static final int SUCCESSOR_BYTES = 256;
   private static final int PERIOD_BYTES = 264;
   private static final int LINK_BYTES = 260;
@@ -97,6 +98,7 @@ public record Footprint(
     return ofBytes(
         (ofPlan ? 0 : textBytes(limit.name(), limit.spec()))
             + (long) limit.pauses().spans().size() * PAUSE_BYTES
+            + (limit.sizes() == null ? 0 : (long) limit.sizes().peaks().size() * PEAK_BYTES)
             + (long) limit.successors().size() * SUCCESSOR_BYTES);
   }
 

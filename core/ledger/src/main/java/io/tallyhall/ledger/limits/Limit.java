@@ -212,7 +212,12 @@ public record Limit(
 
   /** Notes that it was deleted, or put again, at that instant. Only format 3 can store this. */
   public Limit switchedAt(long nowMs) {
-    Pauses next = live ? pauses.ended(createdAtMs, nowMs) : pauses.begun(nowMs);
+    return switchedAt(nowMs, Pauses.MOST_KEPT);
+  }
+
+  public Limit switchedAt(long nowMs, int mostPauses) {
+    Pauses next =
+        (live ? pauses.ended(createdAtMs, nowMs) : pauses.begun(nowMs)).within(mostPauses);
     return new Limit(
         id,
         name,

@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.limits;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,9 @@ public final class LimitBounds {
    * live limits to be resized and deleted.
    */
   private static final int MOST_BYTES = 4 << 20;
+
+  /** One takes the limit's own counters back, and one takes over its predecessor's. */
+  private static final int LINKS_OF_A_PUT = 2;
 
   private final LimitSet limitSet;
   private final boolean isFull;
@@ -26,12 +31,39 @@ public final class LimitBounds {
     return out.size();
   }
 
-  /** Why the set cannot take that PUT, or null. */
-  public @Nullable String refusal(PlanLimit put) {
+  /** Cluster format 6 refuses no cut. It makes room by forgetting the oldest. */
+  public static Limit withRoomInFormat6(
+      LimitSet limitSet, Limit limit, Period current, long nowMs) {
+    return peaksAfter(limitSet, limit, current, nowMs) > Peak.FORMAT_6_MOST
+        ? limit.with(requireNonNull(limit.sizes()).withoutOldestPeak())
+        : limit;
+  }
+
+  /** Why the set cannot take that PUT in that period, or null. */
+  public @Nullable String refusal(PlanLimit put, Period current, long nowMs) {
     Limit same = limitSet.find(put.name(), put.spec());
-    if (isFull && (same == null || !same.live())) {
+    if (same != null
+        && peaksAfter(limitSet, same.changed(put.size(), true), current, nowMs) > Peak.MOST) {
+      return "a limit for each subject or member may be cut "
+          + Peak.MOST
+          + " times in a row within two periods";
+    } else if (same != null && same.live()) {
+      return null;
+    } else if (isFull) {
       return "a workspace's limits may take " + (MOST_BYTES >> 20) + " MiB, deleted ones included";
     }
-    return null;
+    boolean hasRoomForLinks =
+        limitSet.namesakes(put.name()).stream()
+            .filter(limit -> limit.spec().sharesItsSizeWith(put.spec()))
+            .allMatch(
+                limit ->
+                    limitSet.linksInUse(limit, nowMs).size() + LINKS_OF_A_PUT
+                        <= LimitSet.MOST_SUCCESSORS);
+    return hasRoomForLinks ? null : put.name() + " has been replaced in too many recent periods";
+  }
+
+  private static int peaksAfter(LimitSet limitSet, Limit limit, Period current, long nowMs) {
+    Sizes sizes = limitSet.resizedIn(limit, current, nowMs).sizes();
+    return sizes == null ? 0 : sizes.peaks().size();
   }
 }

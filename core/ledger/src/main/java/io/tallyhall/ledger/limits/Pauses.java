@@ -15,7 +15,10 @@ import java.util.List;
 public record Pauses(List<Period> spans) {
   public static final Pauses NONE = new Pauses(List.of());
 
-  /** Beyond this the oldest two are joined, which can only leave work out. */
+  /** Beyond this the oldest two are joined, and no key from that time can be refunded. */
+  public static final int MOST_KEPT = 256;
+
+  /** What cluster format 6 keeps. So from this many on, the oldest may be two joined ones. */
   public static final int MAX_SPANS = 8;
 
   public boolean isEmpty() {
@@ -30,17 +33,27 @@ public record Pauses(List<Period> spans) {
     return spans.stream().anyMatch(span -> span.startMs() <= timeMs && timeMs < span.endMs());
   }
 
+  /** Whether the limit may have been live at that instant, although a span contains it. */
+  public boolean mayHide(long timeMs) {
+    return spans.size() >= MAX_SPANS && spans.getFirst().contains(timeMs);
+  }
+
   /** Without an oldest span that may be two joined ones, or whose start was not known. */
   List<Period> exactSpans(long earliestMs) {
     boolean oldestIsVague =
-        spans.size() == MAX_SPANS || (!isEmpty() && spans.getFirst().startMs() == earliestMs);
+        spans.size() >= MAX_SPANS || (!isEmpty() && spans.getFirst().startMs() == earliestMs);
     return oldestIsVague ? spans.subList(1, spans.size()) : spans;
   }
 
   Pauses begun(long nowMs) {
     List<Period> next = new ArrayList<>(spans);
     next.add(new Period(nowMs, Answer.NEVER));
-    if (next.size() > MAX_SPANS) {
+    return new Pauses(next).within(MOST_KEPT);
+  }
+
+  Pauses within(int most) {
+    List<Period> next = new ArrayList<>(spans);
+    while (next.size() > most) {
       Period oldest = next.removeFirst();
       next.set(0, oldest.spanning(next.getFirst()));
     }
@@ -60,7 +73,7 @@ public record Pauses(List<Period> spans) {
 
   static Pauses read(ByteReader in) {
     List<Period> spans = in.list(Period::read);
-    if (spans.size() > MAX_SPANS) {
+    if (spans.size() > MOST_KEPT) {
       throw new MalformedException("a limit has too many pauses");
     }
     return new Pauses(List.copyOf(spans));

@@ -13,7 +13,10 @@ import java.util.List;
  * @param lineageBegunIn the version before which every override had ended by then
  */
 public record Peak(long size, long periodEndMs, long cutIn, long lineageBegunIn, long cutAtMs) {
-  private static final int MOST_KEPT = 8;
+  /** A cut that would make more is refused. */
+  public static final int MOST = 256;
+
+  static final int FORMAT_6_MOST = 8;
 
   /** Adds it, and drops those that it covers and those from before the last period. */
   List<Peak> after(List<Peak> earlier, long periodStartMs) {
@@ -21,7 +24,7 @@ public record Peak(long size, long periodEndMs, long cutIn, long lineageBegunIn,
     kept.removeIf(
         it -> it.periodEndMs < periodStartMs || (it.periodEndMs == periodEndMs && it.size <= size));
     kept.add(this);
-    return List.copyOf(kept.subList(Math.max(0, kept.size() - MOST_KEPT), kept.size()));
+    return List.copyOf(kept);
   }
 
   void write(ByteWriter out) {

@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.limits;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.List;
@@ -48,13 +50,19 @@ public record Sizes(
 
   /** As that version of the limit leaves it, which is put in that period. */
   Sizes putAs(Limit limit, Period current, long nowMs) {
+    List<Peak> kept = requireNonNull(limit.sizes()).peaks;
     List<Peak> next =
         limit.size() < size
             ? new Peak(size, current.endMs(), limit.version(), lineage.firstVersion(), nowMs)
-                .after(peaks, current.startMs())
-            : peaks;
+                .after(kept, current.startMs())
+            : kept;
     return new Sizes(lineage, size, fromMs, earlier, earlierLineage, next)
         .resized(limit.size(), current.startMs());
+  }
+
+  Sizes withoutOldestPeak() {
+    return new Sizes(
+        lineage, size, fromMs, earlier, earlierLineage, peaks.subList(1, peaks.size()));
   }
 
   Sizes ofLineage(Lineage other) {

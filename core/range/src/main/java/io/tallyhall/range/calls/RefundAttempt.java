@@ -14,6 +14,7 @@ import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.PendingClaim;
+import io.tallyhall.ledger.RefundDoubts;
 import io.tallyhall.ledger.Refunds;
 import io.tallyhall.ledger.RestoreState;
 import io.tallyhall.ledger.budget.Account;
@@ -38,6 +39,10 @@ final class RefundAttempt extends KeyAttempt {
       new Answer.Refused(
           Status.TOO_OLD,
           "this key is older than keys are remembered, or than a restore that lost keys, so it may have been refunded");
+  private static final Answer LIMITS_FORGOTTEN =
+      new Answer.Refused(
+          Status.TOO_OLD,
+          "limits have been put or deleted so often since this key that those which counted it are no longer known");
 
   private final KeyRecord original;
   private final long storedMs;
@@ -118,6 +123,12 @@ final class RefundAttempt extends KeyAttempt {
           new Answer.Refused(
               Status.INVALID,
               "amounts exceeds what this key has billed, " + limitSet().amountsOf(billed)));
+    } else if (RefundDoubts.existFor(
+        requireNonNull(account()),
+        attempt.position(),
+        asked.withoutZeros(),
+        original.decidedAtMs())) {
+      refuseInTurn(LIMITS_FORGOTTEN);
     } else if (!term.time().isKnown()) {
       refuse(RangeRefusals.NO_TIME);
     } else if (!term.hasRoomFor(attempt.position())) {
