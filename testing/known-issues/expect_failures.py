@@ -1,6 +1,7 @@
 """Runs the cases that show open bugs, on real processes. Each is expected to fail.
 
 A case exits 1 while its bug is there, 0 if it did not show, and 2 if it could not be set up.
+Files with no hyphen in their name are common code.
 """
 
 import argparse
@@ -13,7 +14,6 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 CASES = Path(__file__).resolve().parent / "cases"
-COMMON = {"fleet", "harness"}
 FIRST_PORT, PORTS_EACH, CORES_EACH = 26_000, 60, 4
 LONGEST_SECONDS = 1_200
 
@@ -21,12 +21,14 @@ LONGEST_SECONDS = 1_200
 QUICK = ["old-folders-of-moved-cluster"]
 # These do not show in every run.
 RACES = {
+    "missed-merge-and-split-beside-dead-node",
     "slow-peer-election",
+    "starved-follower-stalls-range",
 }
 
 
-def listed_in_the_manual() -> set[str]:
-    page = (ROOT / "docs" / "known-issues.md").read_text()
+def listed_in_the_readme() -> set[str]:
+    page = (ROOT / "README.md").read_text()
     return set(re.findall(r"known-issues/cases/([\w-]+)\.py", page))
 
 
@@ -42,7 +44,7 @@ def fails_as_expected(index: int, name: str) -> bool:
     # An exception also exits 1.
     crashed = "Traceback (most recent call last)" in run.stderr
     if run.returncode == 1 and not crashed:
-        print(f"{name}: failed as expected: {run.stdout.splitlines()[-1]}", flush=True)
+        print(f"{name}: failed as expected: {run.stdout.strip().splitlines()[-1]}", flush=True)
         return True
     if run.returncode == 0:
         advice = "it is a race" if name in RACES else "if it is fixed, delete its case and its line"
@@ -58,9 +60,9 @@ def main() -> int:
     parser.add_argument("--all", action="store_true", help="run every case")
     arguments = parser.parse_args()
 
-    cases = {path.stem for path in CASES.glob("*.py")} - COMMON
-    if unmatched := cases ^ listed_in_the_manual():
-        print("The manual's known issues and the cases differ in:", *sorted(unmatched))
+    cases = {path.stem for path in CASES.glob("*-*.py")}
+    if unmatched := cases ^ listed_in_the_readme():
+        print("The README's known issues and the cases differ in:", *sorted(unmatched))
         return 1
     names = sorted(cases) if arguments.all else arguments.names or QUICK
     if unknown := set(names) - cases:

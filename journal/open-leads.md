@@ -1,0 +1,121 @@
+# Open leads
+
+Models found these by reading the code, the manual and this journal, mostly at 0.6.0, or saw them once and did not trace them. None has been reproduced on this release or ruled out, and none has a test.
+The bugs that are certain are in the README's [known issues](../README.md#known-issues). When you settle a lead, move it there or delete it.
+
+## Possible losses and wrong answers
+
+### Old disks and copied folders
+
+- A `vouch` for an old disk beside a lost node loses charges, and after a reboot nothing shows that the disk is old. ([story](bugs/old-disk-with-no-witness.md))
+- Two old copies that are put back go on if the third node has rebooted since. ([story](bugs/former-disk-advice.md))
+- After a node has dropped over 65,536 replicas and rebooted, two old disks may revive a range that has ended. ([story](bugs/old-disks-revive-a-forgotten-range.md))
+- A trial's folder may pass for a real one if the trial ran on 0.5.0, or if a merged range has forgotten its signatures. ([story](bugs/trial-folder-after-a-merge.md))
+- Beside a trial that replaced disks, `status` may advise putting back the wrong disk. ([story](bugs/salvage-takes-trial-that-replaced-disks.md))
+- A pair that goes back to 0.5.0 and grows there has no guard against its old disks. ([story](single-or-replicated.md))
+- A virtual machine that is reverted with its memory goes on from old state. The page of promises omits that, and the trial folders, where it says where they end.
+
+### Bills
+
+- In seed 402 of `CallBackTest`, a split and an unsplit workspace left 120 units under different grants. ([story](exact-credit.md))
+- In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))
+- A benchmark beside 630 million keys counted answers that it did not expect, and did not say which. ([story](records-at-size.md))
+- A limit that is added or deleted in a key's own millisecond may miss that key's refund.
+- After a limit is replaced, a refund's room may go to the old one.
+- A limit for each subject that is replaced and resumed in over 40 periods with no reset may forget idle users' oldest usage.
+- Late reports that meet over a thousand new limits may cost a subject with a full row some of its counters.
+- A subject's key that was refused as `busy` may give `mismatch` to another subject, though nothing was decided.
+- Two PUTs under one key replay if they differ only in whether a default is spelt out.
+- The replayed answer to a plan's PUT shows defaults for the omitted fields if the plan has changed since.
+
+### Restores
+
+- A key that raced a new limit before the backup may be refunded on the wrong limit afterwards. ([story](refunds.md))
+- The feed may give a row twice if its reader's first pass after a restore takes over an hour. ([story](line-items.md))
+- A restored reserve may replay with the time of its first late report. ([story](promise-check-of-0.6.md))
+- The old cluster may still decide for a Java client that connected to the new one before its restore ended. ([story](lives.md))
+- A token whose revocation was not logged works again. ([story](bugs/restore-revives-revoked-tokens.md))
+- In three runs with extreme values, `restore --check` said that holds no longer fitted, though no caller ran during the backup.
+- A hold that is in no log is taken not to have existed, which guesses a bill near a cut.
+- Beside lost keys, a refund from the hour after the backup is named and dropped.
+- A keyed change of a workspace that changed nothing may lose its key.
+- A logged take-back within five minutes of an earlier restore may be made again.
+- Two overrides that raced are ordered by the log's clock, and nothing is named.
+- A salvage with a lost home once asked for a backup from after a purge, where nothing had been purged.
+- Damage in a backup can stay unseen for a day. ([story](direct-restore.md))
+
+### Clients and the command line
+
+- A killed caller loses more than a second of work if the cluster was out of reach, or its event loop was blocked. Python beside 32 computing threads has not been tried.
+- Java work that outlasts `close` knows only the client's seeds.
+- `export --only` does not check that `--name` and `--period` are those of the first run.
+
+## Stalls
+
+A seed repeats its run only on the build that found it.
+
+- At 0.6.0, seed 910002224 stalled while reading the feed, and 910002607 during clean restarts. They were two of 4,000.
+- [Earlier builds](seeds-of-0.6.md#the-hunt-on-the-last-builds) stalled in seeds 72046911, 72047428, 72049537 and 73004307. Seed 72013327 was never replayed.
+- Seeds 66167678, 66176730 and 66177621 were never traced, and in 66166864 a node was ready with no leader or no time. ([story](last-seeds.md))
+- Two seeds with lanes stalled beside a steady delay. ([story](lanes.md))
+- After an outage, a split workspace with credit could not be read for 12 minutes while `status` said `healthy`. A likely cause is fixed, but no run on real nodes has confirmed it. ([story](promise-check-of-0.6.md#the-stall))
+- With lanes, `status` once showed 22 ranges with no agreed time, and ready nodes had recovering replicas. ([story](release-checks-of-0.6.md))
+- If only a rebooted peer recalls a node's higher life, the two may not hear each other until a restart. ([story](lives.md))
+- Damaged records beside a dead node stop their whole range. ([story](bugs/damaged-records-beside-dead-node.md))
+- `status` may count too few unavailable ranges with relays, or beyond 64 idle ranges. Among 750 nodes, a third of its reads were stale. ([story](control-plane-under-load.md))
+- Reads of past usage delayed other workspaces by 2.1 s on a crowded machine. ([story](bugs/past-usage-reads-freeze-node.md))
+- A frozen node left up to 11 calls unanswered. ([story](frozen-nodes.md))
+
+## Memory
+
+- A node with four lanes that restarted with too little index memory took 11% more than that bound in one run, and kept it in another. ([story](bugs/lanes-pass-the-index-memory.md))
+- An ended hold with a subject keeps its memory until its time to live is over, if one message is lost or its reserve is resent.
+- A read of history has no bound in bytes.
+
+## Results that the manual only warns of
+
+Each may have a fix that nobody has tried.
+
+- Without `first_sent_at`, a key that is resent after the retention or a restore is charged again.
+- Without `if_version` or a ticket, a delayed PUT, DELETE, `drain` or `split` undoes a later one.
+- Without a request id, a gateway bills a proxy's retry again. With one that users can choose, a repeated id is free.
+- A proxy that resends can turn a charge that was made into `busy`.
+- Python and Node.js lose open work on a SIGTERM with no handler, and Node.js on `process.exit()`.
+- A client only logs a bill that has had no answer for an hour.
+- A scope never grows its hold, and drops it after an idle minute, so its work can pass a hard limit.
+- A caller's own key can collide with a scope's record key.
+- A credit's key is promised only until 1,000 later credits have ended, after which a resend may count again. Two tries did not show that.
+- A split workspace can miss a threshold's alert, and a node that is short of memory keeps only eight unsent alerts.
+- The feed keeps rows for a day, a limit keeps 40 periods, and labels beyond 256 combinations read `other`.
+- `export --at` omits limits that no longer reach that time, and `--require-final` omits deleted lifetime limits.
+- A restore forgets usage that is in no log, and its totals beside lost keys can be too low or too high.
+- A restore cannot see zone rules that changed after the backup, or the retention of a backup of 0.2.0.
+- Disks and backups are not encrypted, and a node without credentials obeys every local process.
+- A node that is cut off honours a revoked token for about 12 s.
+- If one machine reboots beside a dead one, their ranges wait although most replicas run.
+
+## Where the manual disagrees with itself
+
+- A hard limit caps usage, but records and overruns pass it as overage with no bound, and so does finished work on a sliding limit.
+- A hold is billed in the period that admitted it, but a late report bills the present one, even after `expired` or `committed`.
+- Finished work is never refused, but it can get `no_limit`, `too_old` or `conflict`.
+- No charge is refused for want of heap, but a new subject's or a new workspace's can be.
+- A key can be refunded while it is remembered, but not just before it is forgotten.
+- A `final` period's figures cannot change, but its `limit` falls when credit moves on or rolls over.
+- Usage reaches back 40 periods, but a subject's reaches back only one.
+- `denied` means that the amount does not fit, but a suspended workspace gets it too.
+- A request that waits in vain for budget should be `busy`, but is `unknown` if its claim has no verdict in 500 ms.
+- A purged workspace is forgotten wholly, but split ranges keep its name and its limits' names.
+- No setting can found a second cluster, but `--founders` does so on loopback or with `--testing`.
+- Logs hold no keys and only hashes are stored, but a grant's key is logged and an open hold's is listed.
+
+## Gaps in the tests
+
+- The Envoy settings have never run in Envoy, the image has never been built, and no pod has run.
+- The runs on 200 servers were made once each, before 0.6.0, and a day of their keys is extrapolated.
+- Nothing shows that a full disk gives up its expired keys on 0.6.0 or later. ([story](release-checks-of-0.6.md))
+- No test reaches the guard that sends an absorbed range's records to a follower that is behind a merge. ([story](merges.md))
+- `HotLeaderTest` runs three seeds that pass, where 5 of 40 fail. Other seeds for `SpreadTest` fail one time in seven. ([story](closed-files.md))
+- `RestoreDifferentialTest` lets a restore with whole logs name limits as undetermined, and `LineItemCheck` excuses a hold's row that comes behind `complete_through`. ([story](changed-tests.md))
+- Seven simulated splits in ten are taken back within 4 s, and `StatusCheck` misses a node whose only lane with the time has no ranges.
+- The escrow model knows no reports, and no model has a crash with five voters or during a swap.
