@@ -1,0 +1,168 @@
+package io.tallyhall.ledger.budget;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallyhall.ledger.budget.CreditPools.Place;
+import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.wallet.Grant;
+import io.tallyhall.ledger.wallet.Opening;
+import io.tallyhall.ledger.wallet.Terms;
+import io.tallyhall.ledger.wallet.Usage;
+import io.tallyhall.ledger.wallet.Wallet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Makes a {@link Wallet} of the pools that home has for one limit's name and meter. Every bill and
+ * balance stays as {@link Spending} has it, except that a period which is not final pays its
+ * overage with credit that it has lent, if that is unspent.
+ *
+ * @param sums each budget's exact counters over all its holders
+ */
+public record WalletConversion(Account home, Function<Budget, BudgetCounters> sums, long nowMs) {
+  /** The key under which a {@link Handover} notes the size that it has rolled over. */
+  private static final String OWN_SIZE = "";
+
+  /** Who pays for some usage of one pool. The size pays for all that nothing else covers. */
+  private record Payers(Map<String, Long> grantsLeft, long size, long endedCredit) {}
+
+  /** Empty until the current period is stored, and every cut, expiry and move of credit is over. */
+  public Optional<Wallet> of(Limit limit, long nextSpan) {
+    Limit live = home.limitSet().live(limit.name());
+    List<Place> places = placesOf(limit);
+    CounterKey current = null;
+    if (live != null && live.inheritsCreditOf(limit)) {
+      if (!home.hasPeriod(live.id(), nowMs)) {
+        return Optional.empty();
+      }
+      current = new CounterKey(live.id(), home.peek(live.id(), nowMs).period().endMs());
+    }
+    if (!places.stream().allMatch(this::isAtRest)) {
+      return Optional.empty();
+    }
+    Opening opening = new Opening();
+    // The latest pool has every key, and so the order of grants that are equally old.
+    places.reversed().forEach(place -> addGrants(opening, place));
+    places.stream()
+        .filter(place -> !isFinal(place) || place.credits().outlastsItsPeriod())
+        .forEach(place -> addPeriod(opening, place));
+    return Optional.of(opening.finish(current, nowMs, nextSpan));
+  }
+
+  private List<Place> placesOf(Limit limit) {
+    return home.limitSet().namesakes(limit.name()).stream()
+        .filter(namesake -> namesake.inheritsCreditOf(limit))
+        .flatMap(it -> home.periods(it.id()).all().stream().map(pool -> new Place(it, pool)))
+        .filter(place -> periodOf(place).startMs() <= nowMs || periodOf(place).isEndless())
+        .sorted(
+            Comparator.comparing((Place it) -> it.limit().live() && periodOf(it).contains(nowMs))
+                .thenComparingLong(place -> periodOf(place).startMs()))
+        .toList();
+  }
+
+  private boolean isAtRest(Place place) {
+    return UsageRows.hasItsLimit(home, place.limit().id(), place.allotment(), nowMs);
+  }
+
+  private boolean isFinal(Place place) {
+    return periodOf(place).endMs() <= nowMs && sums.apply(place.budget()).openHolds() == 0;
+  }
+
+  private void addGrants(Opening opening, Place place) {
+    Period period = periodOf(place);
+    for (String key : new TreeSet<>(place.allotment().pool().grants().keySet())) {
+      long amount = home.credits().amountOfPlainGrant(place.limit().name(), period, key);
+      opening.know(new Grant(key, amount, null, period.startMs()));
+    }
+    for (Credit credit : place.credits().entries()) {
+      opening.know(
+          new Grant(credit.key(), credit.amount(), credit.expiresAtMs(), credit.grantedInMs()));
+      if (credit.isTakenBack()) {
+        opening.noteTakenBack(credit.key(), credit.takenBack());
+      } else if (credit.expiresAtMs() <= nowMs) {
+        opening.noteExpired(credit.key());
+      }
+    }
+  }
+
+  private void addPeriod(Opening opening, Place place) {
+    Pool pool = place.allotment().pool();
+    int limit = place.limit().id();
+    BudgetCounters sum = sums.apply(place.budget());
+    Standing standing = home.kind(limit).read(pool.cap(), sum, place.allotment().repaid());
+    long refunded = Math.min(pool.adjustments().refunded(), standing.used());
+    long rollover = place.credits().rollover().upTo();
+    Opening.OpeningTab tab =
+        opening.add(
+            new Terms(limit, periodOf(place), pool.size(), home.kind(limit).isSoft(), rollover),
+            new Usage(standing.work(), sum.held(), sum.openHolds()),
+            refunded);
+    Payers work = payers(place, standing.used(), refunded);
+    Payers all = payers(place, Math.min(pool.cap(), standing.used() + standing.held()), refunded);
+    tab.paidBySize(share(ownSize(pool), work.size, all.size));
+    tab.paidByEndedCredit(share(endedCredit(pool, refunded), work.endedCredit, all.endedCredit));
+    grantsLeft(place.spending(0))
+        .forEach(
+            (key, whole) ->
+                tab.paidByGrant(
+                    key,
+                    share(
+                        whole,
+                        whole - work.grantsLeft.getOrDefault(key, 0L),
+                        whole - all.grantsLeft.getOrDefault(key, 0L))));
+    if (place.credits().isLending() && !isFinal(place)) {
+      Map<String, Long> lent = place.credits().lent().toMap();
+      long rolled = requireNonNullElse(lent.remove(OWN_SIZE), 0L);
+      lent.computeIfPresent(Credit.ROLLOVER_KEY, (_, amount) -> Math.max(0, amount - rolled));
+      tab.rolledOver(rolled);
+      lent.forEach(tab::lent);
+    }
+  }
+
+  private static Payers payers(Place place, long usage, long refunded) {
+    Pool pool = place.allotment().pool();
+    Spending spending = place.spending(usage);
+    Map<String, Long> left = grantsLeft(spending);
+    long rest = usage - refunded - (total(grantsLeft(place.spending(0))) - total(left));
+    long ofSize = ownSize(pool) - spending.unspentSize();
+    long ofEnded = Math.clamp(rest - ofSize, 0, endedCredit(pool, refunded));
+    return new Payers(left, rest - ofEnded, ofEnded);
+  }
+
+  private static Map<String, Long> grantsLeft(Spending spending) {
+    return spending.left().stream()
+        .filter(grant -> grant.share() > 0)
+        .collect(Collectors.toMap(Credit::key, Credit::share, Long::sum, TreeMap::new));
+  }
+
+  private static long total(Map<String, Long> amounts) {
+    return amounts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private static long ownSize(Pool pool) {
+    return Math.max(0, pool.size() - pool.adjustments().takenOver());
+  }
+
+  /** With all else in the cap that is no grant and no size, such as a cut that stopped short. */
+  private static long endedCredit(Pool pool, long refunded) {
+    return pool.credits().spent()
+        + (pool.adjustments().refunded() - refunded)
+        + Math.max(0, pool.capOncePaid() - pool.capFor(pool.size()));
+  }
+
+  private static Opening.Share share(long whole, long used, long usedAndHeld) {
+    return new Opening.Share(used, usedAndHeld - used, whole - usedAndHeld);
+  }
+
+  private static Period periodOf(Place place) {
+    return place.allotment().period();
+  }
+}

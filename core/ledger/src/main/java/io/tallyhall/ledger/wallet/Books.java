@@ -1,0 +1,190 @@
+package io.tallyhall.ledger.wallet;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.limits.CounterKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A wallet's state, and what follows from it once the open span is dealt. */
+final class Books {
+  static final String ROLLOVER_KEY = "rollover";
+
+  final NavigableSet<Source> sources = new TreeSet<>();
+
+  /** In the order in which they were last current. */
+  final List<Tab> tabs = new ArrayList<>();
+
+  long lastSerial;
+  long spanNumber;
+
+  Source add(Source.Kind kind, String key, long expiresAtMs) {
+    Source source = new Source(++lastSerial, kind, key, expiresAtMs);
+    sources.add(source);
+    return source;
+  }
+
+  /** It has a family of its own, and is not yet among the tabs. */
+  Tab newTab(Terms terms, long firstSpan, @Nullable Source sharedSize) {
+    Source size = sharedSize == null ? add(Source.Kind.SIZE, "", Answer.NEVER) : sharedSize;
+    Tab tab = new Tab(terms.key(), terms.period().startMs(), terms.soft(), firstSpan, size);
+    tab.family = ++lastSerial;
+    return tab;
+  }
+
+  /** The balance that sizes roll over into, which is added if there is none. */
+  Source rollover() {
+    return findSource(it -> it.kind == Source.Kind.ROLLOVER && it.isLive())
+        .orElseGet(() -> add(Source.Kind.ROLLOVER, ROLLOVER_KEY, Answer.NEVER));
+  }
+
+  /** Likewise for the room that refunds of expired credit give that tab. */
+  Source refundedRoom(Tab tab) {
+    Source room =
+        findSource(it -> it.kind == Source.Kind.REFUNDED && tab.maySpend(it))
+            .orElseGet(() -> add(Source.Kind.REFUNDED, "", Answer.NEVER));
+    room.family = tab.family;
+    return room;
+  }
+
+  Optional<Source> findSource(Predicate<Source> wanted) {
+    return sources.stream().filter(wanted).findFirst();
+  }
+
+  Optional<Source> findGrant(String key) {
+    return findSource(
+        it -> !key.isEmpty() && it.key.equals(key) && it.kind != Source.Kind.ROLLOVER);
+  }
+
+  Optional<Tab> findTab(@Nullable CounterKey key) {
+    return tabs.stream().filter(tab -> tab.key.equals(key)).findAny();
+  }
+
+  @Nullable Tab current() {
+    return tabs.isEmpty() || !tabs.getLast().isCurrent() ? null : tabs.getLast();
+  }
+
+  boolean isOpen(Span span) {
+    return span.tab.isCurrent() && span.equals(span.tab.spans.getLast());
+  }
+
+  /** What the open span would take of each source if it closed now. */
+  Parts openParts() {
+    Tab current = current();
+    return current == null
+        ? new Parts()
+        : left(current::maySpend).first(current.spans.getLast().paid);
+  }
+
+  /** What each live source has that is neither spent nor pledged. */
+  Parts spare() {
+    Parts spare = left(_ -> true);
+    openParts().forEach((source, part) -> spare.add(source, -part));
+    return spare;
+  }
+
+  /** The part of that which the tab may take. */
+  Parts room(Tab tab) {
+    Parts spare = spare();
+    if (tab.isCurrent()) {
+      return spare.only(tab::maySpend).first(tab.headroom());
+    }
+    Parts room = new Parts();
+    tab.reach.forEach((source, most) -> room.add(source, Math.min(most, spare.of(source))));
+    return room.first(tab.headroom());
+  }
+
+  /** What the span's holds would give back to live sources if they were released. */
+  Parts pledges(Span span) {
+    Parts paid = isOpen(span) ? openParts() : span.parts;
+    return paid.last(span.paid - span.used()).only(Source::isLive);
+  }
+
+  Parts pledges() {
+    return pledges(spans());
+  }
+
+  Parts pledges(Stream<Span> spans) {
+    Parts all = new Parts();
+    spans.filter(span -> span.holds > 0).forEach(span -> pledges(span).forEach(all::add));
+    return all;
+  }
+
+  Stream<Span> spans() {
+    return tabs.stream().flatMap(tab -> tab.spans.stream());
+  }
+
+  /** Gives each span what it lacks, in their order, for as long as the room lasts. */
+  void pay(List<Span> spans, ToLongFunction<Span> lack, Parts room) {
+    for (Span span : spans) {
+      Parts dealt = room.first(lack.applyAsLong(span));
+      dealt.forEach((source, part) -> room.add(source, -part));
+      dealt.sources().stream().filter(it -> room.of(it) == 0).forEach(room.sources()::remove);
+      if (isOpen(span)) {
+        span.paid += dealt.sum();
+      } else {
+        dealt.forEach(span::draw);
+      }
+    }
+  }
+
+  /** Closes the open span, if there is one, and opens another in the same tab. */
+  void closeSpan(long nextSpan) {
+    Tab current = current();
+    leaveCurrent(nextSpan);
+    if (current != null) {
+      makeCurrent(current);
+    }
+  }
+
+  /** Closes the open span, if there is one, and notes what its tab leaves. */
+  void leaveCurrent(long nextSpan) {
+    takeNumber(nextSpan);
+    Tab tab = current();
+    if (tab != null) {
+      Span open = tab.spans.getLast();
+      Parts dealt = openParts();
+      left(tab::maySpend).forEach(tab.reach::add);
+      tab.stage = Tab.Stage.REPLACED;
+      open.paid = 0;
+      dealt.forEach(open::draw);
+      if (tab.soft) {
+        // Its holds needed no room until now, when a source may end or move on.
+        pay(tab.spans, Span::unpaid, room(tab));
+      }
+    }
+  }
+
+  /** No tab may be current. */
+  void makeCurrent(Tab tab) {
+    tabs.remove(tab);
+    tabs.add(tab);
+    tab.stage = Tab.Stage.CURRENT;
+    tab.reach.sources().clear();
+    tab.awaitedHolds = 0;
+    tab.spans.add(new Span(tab, spanNumber));
+  }
+
+  void takeNumber(long nextSpan) {
+    if (nextSpan < spanNumber || spans().anyMatch(it -> it.number == nextSpan && !it.isEmpty())) {
+      throw new AssertionError("span number %d is in use, at %d".formatted(nextSpan, spanNumber));
+    }
+    spanNumber = nextSpan;
+  }
+
+  private Parts left(Predicate<Source> wanted) {
+    Parts left = new Parts();
+    for (Source source : sources) {
+      if (source.left > 0 && source.isLive() && wanted.test(source)) {
+        left.add(source, source.left);
+      }
+    }
+    return left;
+  }
+}

@@ -1,0 +1,114 @@
+package io.tallyhall.ledger.wallet;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.limits.LimitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A wallet as bytes. Tabs and spans name their sources by serial number. */
+final class BooksCodec {
+  private final ByteReader in;
+  private final Map<Long, Source> bySerial = new HashMap<>();
+
+  BooksCodec(ByteReader in) {
+    this.in = in;
+  }
+
+  static void write(Books books, ByteWriter out) {
+    out.varint(books.lastSerial).varint(books.spanNumber);
+    out.list(books.sources, BooksCodec::writeSource).list(books.tabs, BooksCodec::writeTab);
+  }
+
+  Books read() {
+    Books books = new Books();
+    books.lastSerial = in.varint();
+    books.spanNumber = in.varint();
+    books.sources.addAll(in.list(_ -> readSource()));
+    books.tabs.addAll(in.list(_ -> readTab()));
+    return books;
+  }
+
+  private static void writeSource(Source source, ByteWriter out) {
+    out.varint(source.serial).u8(source.kind.ordinal()).string(source.key);
+    out.varint(source.expiresAtMs).varint(source.grantedInMs).varint(source.family);
+    out.varint(source.amount).varint(source.left).varint(source.fromSpan).varint(source.untilSpan);
+    out.varint(source.takenBack - Source.NOT_TAKEN_BACK);
+    out.varint(source.rollsUpTo).varint(source.rolled);
+  }
+
+  private Source readSource() {
+    var source = new Source(in.varint(), in.oneOf(Source.Kind.values()), in.string(), in.varint());
+    source.grantedInMs = in.varint();
+    source.family = in.varint();
+    source.amount = in.varint();
+    source.left = in.varint();
+    source.fromSpan = in.varint();
+    source.untilSpan = in.varint();
+    source.takenBack = in.varint() + Source.NOT_TAKEN_BACK;
+    source.rollsUpTo = in.varint();
+    source.rolled = in.varint();
+    if (bySerial.put(source.serial, source) != null) {
+      throw new MalformedException("a wallet has two sources numbered " + source.serial);
+    }
+    return source;
+  }
+
+  private static void writeTab(Tab tab, ByteWriter out) {
+    out.varint(tab.key.limit()).varint(tab.key.periodEndMs()).varint(tab.startMs).bool(tab.soft);
+    out.varint(tab.firstSpan).varint(tab.size.serial).u8(tab.stage.ordinal()).varint(tab.family);
+    out.varint(tab.rollover).varint(tab.refunded).varint(tab.awaitedHolds).varint(tab.awaitedBelow);
+    writeParts(tab.reach, out);
+    out.list(tab.spans, BooksCodec::writeSpan);
+  }
+
+  private Tab readTab() {
+    var key = new CounterKey(in.upTo(LimitSet.MAX_LIMITS_EVER), in.varint());
+    Tab tab = new Tab(key, in.varint(), in.bool(), in.varint(), namedSource());
+    tab.stage = in.oneOf(Tab.Stage.values());
+    tab.family = in.varint();
+    tab.rollover = in.varint();
+    tab.refunded = in.varint();
+    tab.awaitedHolds = in.varint();
+    tab.awaitedBelow = in.varint();
+    readInto(tab.reach);
+    tab.spans.addAll(in.list(_ -> readSpan(tab)));
+    return tab;
+  }
+
+  private static void writeSpan(Span span, ByteWriter out) {
+    out.varint(span.number).varint(span.work).varint(span.held).varint(span.holds);
+    writeParts(span.parts, out.varint(span.paid));
+  }
+
+  private Span readSpan(Tab tab) {
+    Span span = new Span(tab, in.varint());
+    span.work = in.varint();
+    span.held = in.varint();
+    span.holds = in.varint();
+    span.paid = in.varint();
+    readInto(span.parts);
+    return span;
+  }
+
+  private static void writeParts(Parts parts, ByteWriter out) {
+    out.list(parts.sources(), (source, to) -> to.varint(source.serial).varint(parts.of(source)));
+  }
+
+  private void readInto(Parts parts) {
+    for (int left = in.count(); left > 0; left--) {
+      parts.set(namedSource(), in.varint());
+    }
+  }
+
+  private Source namedSource() {
+    long serial = in.varint();
+    Source source = bySerial.get(serial);
+    if (source == null) {
+      throw new MalformedException("a wallet has no source numbered " + serial);
+    }
+    return source;
+  }
+}

@@ -1,0 +1,121 @@
+package io.tallyhall.ledger.wallet;
+
+import io.tallyhall.api.Rules;
+import java.util.List;
+import java.util.NavigableSet;
+
+/** Adds work and holds to their spans, and takes refunds and unused holds off them. */
+record Counting(Books books, long nextSpan) {
+  void count(Tab tab, long keysSpan, Usage change) {
+    Span span = tab.spansOf(keysSpan).getFirst();
+    if (tab.isFinal()
+        || span.holds + change.holds() < 0
+        || (!books.isOpen(span) && (span.holds == 0 || change.holds() > 0))) {
+      throw new AssertionError("span %d of %s cannot take %s".formatted(keysSpan, tab.key, change));
+    }
+    if (change.held() > 0) {
+      pledge(span, change.held());
+    }
+    span.work += change.work();
+    span.held += change.held();
+    span.holds += change.holds();
+    long unused = tab.soft ? -span.unpaid() : -change.held() - change.work();
+    if (unused > 0) {
+      release(span, unused);
+    }
+    for (Tab waiting : books.tabs) {
+      if (waiting.awaitedHolds > 0 && Math.max(keysSpan, tab.firstSpan) < waiting.awaitedBelow) {
+        waiting.awaitedHolds += change.holds();
+      }
+    }
+    boolean endsItsLastHold = !tab.isCurrent() && tab.holds() == 0;
+    if (endsItsLastHold) {
+      tab.awaitedHolds = books.tabs.stream().mapToLong(Tab::holds).sum();
+    }
+    new Settlement(books).run();
+    if (endsItsLastHold && tab.awaitedHolds > 0) {
+      // A new number tells later holds from those that it waits for, and closes no span.
+      books.takeNumber(nextSpan);
+      tab.awaitedBelow = nextSpan;
+    }
+    // Overage stops at the greatest amount.
+    span.work -= Math.max(0, tab.debt() - Rules.MAX_AMOUNT);
+  }
+
+  private void pledge(Span span, long amount) {
+    Tab tab = span.tab;
+    if (tab.soft && books.isOpen(span)) {
+      return;
+    }
+    new Settlement(books).callBackSize(tab, amount);
+    Parts room = books.room(tab);
+    if (!tab.soft && room.sum() < amount) {
+      throw new AssertionError("holding %d of %d in %s".formatted(amount, room.sum(), tab.key));
+    }
+    books.pay(List.of(span), _ -> amount, room);
+  }
+
+  private void release(Span span, long amount) {
+    if (books.isOpen(span)) {
+      span.paid -= amount;
+      return;
+    }
+    Parts freed = span.parts.last(amount);
+    freed.forEach(span::giveBack);
+    List<Span> all = span.tab.spans;
+    List<Span> later = all.subList(all.indexOf(span) + 1, all.size());
+    for (Source source : freed.sources()) {
+      if (!source.isSize()) {
+        new Relief(source, freed.of(source), later).apply();
+      }
+    }
+  }
+
+  void refund(Tab tab, long keysSpan, long amount) {
+    long rest = amount;
+    for (Span span : tab.spansOf(keysSpan)) {
+      long ofDebt = Math.min(rest, span.debt());
+      long ofUsed = Math.min(rest - ofDebt, span.used());
+      long refunded = Math.min(ofDebt, tab.headroom()) + ofUsed;
+      if (books.isOpen(span)) {
+        span.paid -= ofUsed;
+      } else {
+        refundClosed(span, ofUsed);
+      }
+      span.work -= refunded;
+      tab.refunded += refunded;
+      rest -= ofDebt + ofUsed;
+    }
+    new Settlement(books).run();
+  }
+
+  private void refundClosed(Span span, long amount) {
+    // Any of the span's keys may be the one that a taken-back grant did not pay for.
+    Parts freed = span.parts.only(source -> !source.isTakenBack()).last(amount);
+    Parts lost = span.parts.only(Source::isTakenBack).last(amount - freed.sum());
+    long expired = freed.only(Source::hasExpired).sum();
+    Parts regained = freed.only(source -> source.isLive() && !source.isSize());
+    if (expired > 0) {
+      regained.add(books.refundedRoom(span.tab), expired);
+    }
+    keepFromOpenSpan(regained);
+    freed.forEach(span::giveBack);
+    lost.forEach(span::giveBack);
+    if (expired > 0) {
+      Source room = books.refundedRoom(span.tab);
+      room.resize(room.amount + expired);
+      span.tab.noteSpare(room, expired);
+    }
+  }
+
+  /** A refunded grant must not pay for work that has fitted, or a chargeback would miss it. */
+  private void keepFromOpenSpan(Parts regained) {
+    Tab current = books.current();
+    NavigableSet<Source> drawn = books.openParts().sources();
+    if (current != null
+        && regained.sources().stream()
+            .anyMatch(it -> current.maySpend(it) && drawn.higher(it) != null)) {
+      books.closeSpan(nextSpan);
+    }
+  }
+}

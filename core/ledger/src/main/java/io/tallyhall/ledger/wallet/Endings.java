@@ -1,0 +1,59 @@
+package io.tallyhall.ledger.wallet;
+
+import io.tallyhall.api.Answer;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/** Ends grants and periods. What an ended grant has paid or pledged stays as it is. */
+record Endings(Books books, long nextSpan) {
+  static long dueAtMs(Books books) {
+    return LongStream.concat(
+            books.sources.stream().filter(Source::isLive).mapToLong(source -> source.expiresAtMs),
+            books.tabs.stream().filter(Tab::isRunning).mapToLong(tab -> tab.key.periodEndMs()))
+        .min()
+        .orElse(Answer.NEVER);
+  }
+
+  void applyNextDue() {
+    long atMs = dueAtMs(books);
+    if (atMs == Answer.NEVER) {
+      throw new AssertionError("nothing is due");
+    }
+    end(source -> source.expiresAtMs == atMs);
+    for (Tab tab : List.copyOf(books.tabs)) {
+      if (tab.isRunning() && tab.key.periodEndMs() == atMs) {
+        if (tab.isCurrent()) {
+          tab.size.rollsUpTo = tab.rollover;
+          books.leaveCurrent(nextSpan);
+        }
+        tab.stage = Tab.Stage.OVER;
+      }
+    }
+  }
+
+  void takeBack(Source grant) {
+    if (!grant.isTakenBack()) {
+      grant.takenBack = books.spare().of(grant) + books.pledges().of(grant);
+      end(grant::equals);
+    }
+  }
+
+  void endAllCredit() {
+    end(Source::isCredit);
+    for (Tab tab : books.tabs) {
+      tab.rollover = 0;
+      tab.size.rollsUpTo = 0;
+      tab.size.amount -= tab.size.rolled;
+      tab.size.rolled = 0;
+    }
+  }
+
+  private void end(Predicate<Source> ends) {
+    List<Source> ending = books.sources.stream().filter(Source::isLive).filter(ends).toList();
+    if (!ending.isEmpty()) {
+      books.closeSpan(nextSpan);
+      ending.forEach(source -> source.untilSpan = nextSpan);
+    }
+  }
+}

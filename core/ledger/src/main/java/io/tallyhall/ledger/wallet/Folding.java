@@ -1,0 +1,71 @@
+package io.tallyhall.ledger.wallet;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Drops the detail that no later event can ask for. It changes no amount, now or later. */
+record Folding(Books books) {
+  /** Of grants that can pay nothing more, so that a resend of one still replays. */
+  static final int REMEMBERED_KEYS = 1_000;
+
+  void fold(long oldestKeysSpan) {
+    books.tabs.forEach(tab -> fold(tab, oldestKeysSpan));
+    dropSources();
+  }
+
+  /** A hold's end may relieve any later span, so only those before the first hold can fold. */
+  private static void fold(Tab tab, long oldestKeysSpan) {
+    List<Span> spans = tab.spans;
+    int count = 0;
+    while (count < spans.size()
+        && spans.get(count).holds == 0
+        && (!tab.isRunning()
+            || (count + 1 < spans.size() && endsBy(spans, count, oldestKeysSpan)))) {
+      count++;
+    }
+    if (count > 0) {
+      List<Span> unreachable = spans.subList(0, count);
+      Span folded = new Span(tab, spans.getFirst().number);
+      for (Span span : unreachable) {
+        folded.work += span.work;
+        folded.paid += span.paid;
+        // A raise can still give a live grant back.
+        span.parts.only(Source::isLive).forEach(folded.parts::add);
+      }
+      unreachable.clear();
+      spans.addFirst(folded);
+    }
+  }
+
+  private static boolean endsBy(List<Span> spans, int index, long number) {
+    return spans.get(index).number < number && spans.get(index + 1).number <= number;
+  }
+
+  private void dropSources() {
+    Set<Source> needed = new TreeSet<>();
+    books.spans().forEach(span -> needed.addAll(span.parts.sources()));
+    books.tabs.forEach(tab -> needed.add(tab.size));
+    List<Source> idle =
+        books.sources.stream()
+            .filter(source -> !needed.contains(source) && !mayYetPay(source))
+            .sorted(Comparator.comparingLong(source -> -source.serial))
+            .toList();
+    int remembered = 0;
+    for (Source source : idle) {
+      boolean hasKey = !source.key.isEmpty() && source.kind != Source.Kind.ROLLOVER;
+      if (!hasKey || ++remembered > REMEMBERED_KEYS) {
+        books.sources.remove(source);
+        books.tabs.forEach(tab -> tab.reach.sources().remove(source));
+      }
+    }
+  }
+
+  private boolean mayYetPay(Source source) {
+    return source.isLive()
+        && (source.isCredit()
+            ? source.left > 0 || source.kind == Source.Kind.ROLLOVER
+            : books.tabs.stream().anyMatch(tab -> tab.maySpend(source)));
+  }
+}

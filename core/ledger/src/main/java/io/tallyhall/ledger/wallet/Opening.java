@@ -1,0 +1,122 @@
+package io.tallyhall.ledger.wallet;
+
+import io.tallyhall.ledger.limits.CounterKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a wallet from periods that were counted without one. Their keys have span number 0. */
+public final class Opening {
+  /** What one source has paid for a period's work, has pledged to its holds, and has left there. */
+  public record Share(long used, long pledged, long spare) {}
+
+  private final Books books = new Books();
+
+  /**
+   * Adds a grant unless its key is known. Of two that are otherwise equal, the first pays first.
+   */
+  public void know(Grant grant) {
+    if (grant.expiresAtMs() != null && grant.key().equals(Books.ROLLOVER_KEY)) {
+      books.rollover();
+    } else if (books.findGrant(grant.key()).isEmpty()) {
+      grant.addTo(books);
+    }
+  }
+
+  public void noteExpired(String key) {
+    named(key).untilSpan = 0;
+  }
+
+  public void noteTakenBack(String key, long amount) {
+    noteExpired(key);
+    named(key).takenBack = amount;
+  }
+
+  /**
+   * Adds a period after those that were current before it.
+   *
+   * @param usage with all its work, whether refunded or not
+   */
+  public OpeningTab add(Terms terms, Usage usage, long refunded) {
+    return new OpeningTab(terms, usage, refunded);
+  }
+
+  /** {@code current} is null if no limit of the name is live. */
+  public Wallet finish(@Nullable CounterKey current, long nowMs, long nextSpan) {
+    books.takeNumber(nextSpan);
+    for (Tab tab : books.tabs) {
+      if (tab.key.periodEndMs() <= nowMs) {
+        tab.stage = Tab.Stage.OVER;
+        tab.size.rollsUpTo = tab.rollover;
+      }
+    }
+    books.findTab(current).ifPresent(books::makeCurrent);
+    new Settlement(books).run();
+    return new Wallet(books);
+  }
+
+  private Source named(String key) {
+    return books.findSource(source -> source.key.equals(key)).orElseThrow();
+  }
+
+  /** Its work and its holds get a span each, so that no pledge is mistaken for a payment. */
+  public final class OpeningTab {
+    private final Tab tab;
+    private final Span ofWork;
+    private final Span ofHolds;
+
+    private OpeningTab(Terms terms, Usage usage, long refunded) {
+      tab = books.newTab(terms, 0, null);
+      tab.size.amount = terms.size();
+      tab.rollover = terms.rollover();
+      tab.refunded = refunded;
+      ofWork = new Span(tab, 0);
+      ofWork.work = usage.work() - refunded;
+      ofHolds = new Span(tab, 0);
+      ofHolds.held = usage.held();
+      ofHolds.holds = usage.holds();
+      tab.spans.addAll(List.of(ofWork, ofHolds));
+      books.tabs.add(tab);
+    }
+
+    /** Its spare part is negative after a cut below the usage. */
+    public void paidBySize(Share share) {
+      paidBy(tab.size, share);
+    }
+
+    public void paidByGrant(String key, Share share) {
+      Source grant = named(key);
+      grant.family = tab.family;
+      paidBy(grant, share);
+    }
+
+    /** What work does not account for is room that refunds have given back. */
+    public void paidByEndedCredit(Share share) {
+      if (share.used > 0) {
+        Source ended = books.add(Source.Kind.EXPIRING_CREDIT, "", 0);
+        ended.untilSpan = 0;
+        paidBy(ended, new Share(share.used, 0, 0));
+      }
+      if (share.pledged + share.spare > 0) {
+        paidBy(books.refundedRoom(tab), new Share(0, share.pledged, share.spare));
+      }
+    }
+
+    /** Notes credit that has moved on from here, unless its key has been forgotten since. */
+    public void lent(String key, long amount) {
+      books.findSource(it -> it.key.equals(key)).ifPresent(credit -> tab.reach.add(credit, amount));
+    }
+
+    public void rolledOver(long amount) {
+      tab.size.rolled = amount;
+      tab.reach.add(tab.size, amount);
+    }
+
+    private void paidBy(Source source, Share share) {
+      long all = share.used + share.pledged + share.spare;
+      source.left += all;
+      ofWork.draw(source, share.used);
+      ofHolds.draw(source, share.pledged);
+      tab.reach.set(source, Math.max(0, share.spare));
+    }
+  }
+}

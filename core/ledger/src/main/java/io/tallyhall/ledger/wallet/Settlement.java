@@ -1,0 +1,98 @@
+package io.tallyhall.ledger.wallet;
+
+import java.util.List;
+
+/** Follows every event, so that no room lies idle beside a debt or a grant that it could pay. */
+record Settlement(Books books) {
+  private record Figures(long sizeLeft, long rolled, long debt) {}
+
+  void run() {
+    List<Tab> tabs = books.tabs.stream().filter(tab -> !tab.isFinal()).toList();
+    List<Figures> before;
+    do {
+      before = figures(tabs);
+      tabs.forEach(this::settle);
+    } while (!before.equals(figures(tabs)));
+    for (Tab tab : tabs) {
+      tab.spans.removeIf(span -> span.isEmpty() && !books.isOpen(span));
+      boolean waits = tab.holds() > 0 || (tab.awaitedHolds > 0 && tab.mayCallBack());
+      if (!waits) {
+        tab.awaitedHolds = 0;
+        tab.stage = tab.isRunning() ? tab.stage : Tab.Stage.FINAL;
+      }
+    }
+  }
+
+  private static List<Figures> figures(List<Tab> tabs) {
+    return tabs.stream()
+        .map(tab -> new Figures(tab.size.left, tab.size.rolled, tab.debt()))
+        .toList();
+  }
+
+  private void settle(Tab tab) {
+    Source size = tab.size;
+    new Relief(size, tab.isCurrent() ? size.left : books.room(tab).of(size), tab.spans).apply();
+    if (tab.debt() > 0) {
+      callBackSize(tab, tab.debt());
+      books.pay(tab.spans, Span::debt, books.room(tab));
+    }
+    if (tab.soft && tab.debt() > 0) {
+      books.pay(tab.spans, Span::debt, unpledge(tab, tab.debt()));
+    }
+    if (size.rollsUpTo > 0 && size.left > 0 && isLastToShareItsSize(tab)) {
+      Source rollover = books.rollover();
+      long balance = books.spare().of(rollover) + books.pledges().of(rollover);
+      roll(size, Math.clamp(size.rollsUpTo - balance, 0, size.left));
+      size.rollsUpTo = size.left > 0 ? 0 : size.rollsUpTo;
+    }
+  }
+
+  /** A size rolls over only after every tab that shares it has had its turn. */
+  private boolean isLastToShareItsSize(Tab tab) {
+    return books.tabs.stream()
+        .skip(books.tabs.indexOf(tab) + 1L)
+        .noneMatch(later -> !later.isFinal() && later.size.equals(tab.size));
+  }
+
+  /** How much of its size the tab can fetch back out of the rollover balance. */
+  private long sizeToCallBack(Tab tab, long wanted) {
+    if (tab.size.rolled == 0) {
+      return 0;
+    }
+    Parts spare = books.spare();
+    long lacking = Math.min(wanted, tab.reach.of(tab.size)) - spare.of(tab.size);
+    // What came back to a size that has been cut would pay for the cut, and not for the tab.
+    long rolled = tab.size.left < 0 ? 0 : tab.size.rolled;
+    return Math.clamp(lacking, 0, Math.min(rolled, spare.of(books.rollover())));
+  }
+
+  void callBackSize(Tab tab, long wanted) {
+    roll(tab.size, -sizeToCallBack(tab, Math.min(wanted, tab.headroom())));
+  }
+
+  /**
+   * Takes up to that much from a soft tab's holds, and returns what it took. The last source goes
+   * first, whichever span has it, since only then does a sum of calls take what each would have.
+   */
+  Parts unpledge(Tab tab, long amount) {
+    Parts freed = books.pledges(tab.spans.stream()).last(amount);
+    Parts rest = freed.first(amount);
+    for (Span span : tab.spans.reversed()) {
+      Parts pledges = books.pledges(span);
+      for (Source source : pledges.sources()) {
+        long part = Math.min(pledges.of(source), rest.of(source));
+        span.giveBack(source, part);
+        rest.add(source, -part);
+      }
+    }
+    return freed;
+  }
+
+  private void roll(Source size, long amount) {
+    if (amount != 0) {
+      size.left -= amount;
+      size.rolled += amount;
+      books.rollover().left += amount;
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.tallyhall.ledger.wallet;
+
+import io.tallyhall.api.Answer;
+
+/** Something that pays for work. Sources sort in the order in which they pay. */
+final class Source implements Comparable<Source> {
+  /** In the order of paying, which is also part of the encoding. */
+  enum Kind {
+    SIZE,
+    /** What refunds have given back of credit that had expired. It ends with its period. */
+    REFUNDED,
+    PLAIN_GRANT,
+    EXPIRING_CREDIT,
+    ROLLOVER,
+    LASTING_CREDIT;
+
+    static Kind ofCredit(long expiresAtMs) {
+      return expiresAtMs == Answer.NEVER ? LASTING_CREDIT : EXPIRING_CREDIT;
+    }
+  }
+
+  static final long NOT_TAKEN_BACK = -1;
+  private static final long LIVE = Long.MAX_VALUE;
+
+  final long serial;
+  final Kind kind;
+
+  /** Empty unless the list of grants can show it. */
+  final String key;
+
+  final long expiresAtMs;
+  long grantedInMs;
+
+  /** Which tabs a plain grant or refunded room belongs to: see {@link Tab#family}. */
+  long family;
+
+  long amount;
+
+  /** Before the open span is dealt. A cut can take a size's below 0. */
+  long left;
+
+  /** It was live in the spans from this number up to, but not including, {@link #untilSpan}. */
+  long fromSpan;
+
+  long untilSpan = LIVE;
+  long takenBack = NOT_TAKEN_BACK;
+
+  /** Of a size whose period is over: the balance at which it stops rolling over, or else 0. */
+  long rollsUpTo;
+
+  /** How much of a size has rolled over. */
+  long rolled;
+
+  Source(long serial, Kind kind, String key, long expiresAtMs) {
+    this.serial = serial;
+    this.kind = kind;
+    this.key = key;
+    this.expiresAtMs = expiresAtMs;
+  }
+
+  boolean isLive() {
+    return untilSpan == LIVE;
+  }
+
+  boolean isTakenBack() {
+    return takenBack != NOT_TAKEN_BACK;
+  }
+
+  boolean hasExpired() {
+    return !isLive() && !isTakenBack();
+  }
+
+  boolean isSize() {
+    return kind == Kind.SIZE;
+  }
+
+  boolean isCredit() {
+    return kind.compareTo(Kind.PLAIN_GRANT) > 0;
+  }
+
+  boolean paysAfter(Source other) {
+    return compareTo(other) > 0;
+  }
+
+  void resize(long newAmount) {
+    left += newAmount - amount;
+    amount = newAmount;
+  }
+
+  @Override
+  public int compareTo(Source other) {
+    if (kind != other.kind) {
+      return kind.compareTo(other.kind);
+    }
+    return expiresAtMs != other.expiresAtMs
+        ? Long.compare(expiresAtMs, other.expiresAtMs)
+        : Long.compare(serial, other.serial);
+  }
+}

@@ -1,0 +1,61 @@
+package io.tallyhall.ledger.wallet;
+
+/** The keys that one period admitted between two changes of its sources. */
+final class Span {
+  final Tab tab;
+
+  /** Its keys have this span number or a greater one, up to the next span's. */
+  final long number;
+
+  /** Who has paid. It is empty while the span is open, and folding drops ended sources. */
+  final Parts parts = new Parts();
+
+  /** Less what has been refunded. */
+  long work;
+
+  long held;
+  long holds;
+
+  /** For work and for holds. */
+  long paid;
+
+  Span(Tab tab, long number) {
+    this.tab = tab;
+    this.number = number;
+  }
+
+  /** A hard limit pays for its holds first, and a soft one for its work. */
+  long used() {
+    return tab.soft ? Math.min(work, paid) : paid - held;
+  }
+
+  long debt() {
+    return work - used();
+  }
+
+  /** What its work and holds lack of being paid for; negative if they have too much. */
+  long unpaid() {
+    return work + Tab.bounded(held) - paid;
+  }
+
+  boolean isEmpty() {
+    return work == 0 && holds == 0;
+  }
+
+  boolean couldUse(Source source) {
+    return (source.fromSpan <= number && number < source.untilSpan)
+        || parts.sources().contains(source);
+  }
+
+  /** How a closed span takes from a source, or gives back to it if the amount is negative. */
+  void draw(Source source, long amount) {
+    parts.add(source, amount);
+    paid += amount;
+    source.left -= amount;
+    tab.noteSpare(source, -amount);
+  }
+
+  void giveBack(Source source, long amount) {
+    draw(source, -amount);
+  }
+}

@@ -1,0 +1,125 @@
+package io.tallyhall.ledger.wallet;
+
+import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.limits.CounterKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** What one period of one limit has spent. It is one row of an invoice. */
+final class Tab {
+  /** The order is part of the encoding. */
+  enum Stage {
+    /** Its last span is the open one. */
+    CURRENT,
+    /** Another limit has taken its place, but its period still runs. */
+    REPLACED,
+    OVER,
+    FINAL
+  }
+
+  final CounterKey key;
+  final long startMs;
+  final boolean soft;
+
+  /** The span number with which it began. A key with a lower one counts as having this. */
+  final long firstSpan;
+
+  final List<Span> spans = new ArrayList<>();
+
+  /** Unless it is current: what it left of each source, which is all that it may still take. */
+  final Parts reach = new Parts();
+
+  Stage stage = Stage.REPLACED;
+
+  /** A limit and its successor have the same one. */
+  Source size;
+
+  /** Tabs of one family have the same plain grants. */
+  long family;
+
+  long rollover;
+
+  /** The refunds of its own work, which still reads as used. */
+  long refunded;
+
+  /** How many holds must end before it gives up calling credit back for its debt. */
+  long awaitedHolds;
+
+  /** Those holds are the ones with a span number below this. */
+  long awaitedBelow;
+
+  Tab(CounterKey key, long startMs, boolean soft, long firstSpan, Source size) {
+    this.key = key;
+    this.startMs = startMs;
+    this.soft = soft;
+    this.firstSpan = firstSpan;
+    this.size = size;
+  }
+
+  /** Nothing bounds the sum of a soft limit's holds, so it may even have wrapped around. */
+  static long bounded(long held) {
+    return held < 0 ? Rules.MAX_AMOUNT : Math.min(held, Rules.MAX_AMOUNT);
+  }
+
+  boolean isCurrent() {
+    return stage == Stage.CURRENT;
+  }
+
+  boolean isRunning() {
+    return stage == Stage.CURRENT || stage == Stage.REPLACED;
+  }
+
+  boolean isFinal() {
+    return stage == Stage.FINAL;
+  }
+
+  boolean maySpend(Source source) {
+    return source.isSize() ? source.equals(size) : source.isCredit() || source.family == family;
+  }
+
+  boolean mayCallBack() {
+    return debt() > 0 && reach.only(Source::isLive).sum() > 0;
+  }
+
+  /** Whether live grants have paid in place of a size that its successor had taken. */
+  boolean waitsFor(Source shared) {
+    return reach.of(shared) > 0
+        && sum(span -> span.parts.only(it -> it.isLive() && !it.isSize()).sum()) > 0;
+  }
+
+  long debt() {
+    return sum(Span::debt);
+  }
+
+  long holds() {
+    return sum(span -> span.holds);
+  }
+
+  /** The part of its limit that is used or pledged. */
+  long taken() {
+    return refunded + sum(span -> span.paid);
+  }
+
+  /** No period's limit passes the greatest amount, whatever its sources have. */
+  long headroom() {
+    return Rules.MAX_AMOUNT - taken();
+  }
+
+  long sum(ToLongFunction<Span> figure) {
+    return spans.stream().mapToLong(figure).sum();
+  }
+
+  void noteSpare(Source source, long more) {
+    if (!isCurrent()) {
+      reach.add(source, more);
+    }
+  }
+
+  /** Where a key with that number lies, newest first. Only an {@link Opening} makes two. */
+  List<Span> spansOf(long keysNumber) {
+    long number = Math.max(keysNumber, firstSpan);
+    List<Span> earlier = spans.reversed().stream().filter(it -> it.number <= number).toList();
+    return earlier.stream().takeWhile(it -> it.number == earlier.getFirst().number).toList();
+  }
+}

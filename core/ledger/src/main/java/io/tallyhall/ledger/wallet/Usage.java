@@ -1,0 +1,27 @@
+package io.tallyhall.ledger.wallet;
+
+/** A change in one span's work, in the amount that it holds, and in its number of open holds. */
+public record Usage(long work, long held, long holds) {
+  public static final Usage NONE = new Usage(0, 0, 0);
+
+  /** Of a charge, a record or a late report. */
+  public static Usage ofWork(long work) {
+    return new Usage(work, 0, 0);
+  }
+
+  public static Usage ofHold(long amount) {
+    return new Usage(0, amount, 1);
+  }
+
+  public static Usage ofGrowth(long more) {
+    return new Usage(0, more, 0);
+  }
+
+  public static Usage ofHoldsEnd(long held, long work) {
+    return new Usage(work, -held, -1);
+  }
+
+  public Usage plus(Usage other) {
+    return new Usage(work + other.work, held + other.held, holds + other.holds);
+  }
+}

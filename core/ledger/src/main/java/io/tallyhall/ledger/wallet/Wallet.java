@@ -1,0 +1,237 @@
+package io.tallyhall.ledger.wallet;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.limits.CounterKey;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that can pay under one limit's name and meter, and all that it has paid. It has no clock and
+ * no calendar, and knows no key of any work.
+ *
+ * <p>Its caller has three duties.
+ *
+ * <ul>
+ *   <li>It gives events in the order of their instants, with {@link #applyNextDue} in its place.
+ *   <li>It {@link #count counts} all of the open span's usage before any other call.
+ *   <li>It stores a number with each key, which is at least {@link #spanNumber} as of the key's
+ *       admission, and offers a greater one than any key has as {@code nextSpan}. So a workspace's
+ *       wallets can share one series of numbers.
+ * </ul>
+ */
+public final class Wallet {
+  private static final int WALLET_BYTES = 240;
+  private static final int SOURCE_BYTES = 200;
+  private static final int TAB_BYTES = 320;
+  private static final int SPAN_BYTES = 240;
+  private static final int PART_BYTES = 64;
+
+  private final Books books;
+
+  public Wallet() {
+    this(new Books());
+  }
+
+  Wallet(Books books) {
+    this.books = books;
+  }
+
+  /**
+   * Begins a period, resizes the current one, or puts another limit in its place.
+   *
+   * @param predecessor the period whose size it goes on spending, if that still runs
+   */
+  public void enter(Terms terms, @Nullable CounterKey predecessor, long nextSpan) {
+    new Succession(books, nextSpan).enter(terms, predecessor);
+    settle();
+  }
+
+  /** For a limit that is deleted. Its holds and refunds go on as before. */
+  public void stopRollover() {
+    books.tabs.forEach(tab -> tab.rollover = 0);
+  }
+
+  /** A period must be current, and the key must be {@link #findGrant new}. */
+  public void grant(Grant grant, long nextSpan) {
+    Tab current = books.current();
+    if (current == null || findGrant(grant.key()).isPresent()) {
+      throw new AssertionError("cannot add " + grant);
+    }
+    books.closeSpan(nextSpan);
+    Source source = grant.addTo(books);
+    source.left = grant.amount();
+    source.family = current.family;
+    source.fromSpan = nextSpan;
+    settle();
+  }
+
+  /** Returns what was unspent of a known grant when it was first taken back. */
+  public long takeBack(String key, long nextSpan) {
+    Source grant = books.findGrant(key).orElseThrow();
+    new Endings(books, nextSpan).takeBack(grant);
+    settle();
+    return grant.takenBack;
+  }
+
+  /** For a workspace that is deleted. The rollover balance ends too. */
+  public void endAllCredit(long nextSpan) {
+    new Endings(books, nextSpan).endAllCredit();
+    settle();
+  }
+
+  /** When credit or a period next ends; {@link Answer#NEVER} if none will. */
+  public long dueAtMs() {
+    return Endings.dueAtMs(books);
+  }
+
+  /**
+   * Ends the credit and then the periods of that instant. Holds that end at it must be counted
+   * before, and the next period is {@link #enter entered} afterwards.
+   */
+  public void applyNextDue(long nextSpan) {
+    new Endings(books, nextSpan).applyNextDue();
+    settle();
+  }
+
+  /**
+   * Counts a call, whose key is new or has a hold. What a hard limit holds must fit in its {@link
+   * #room}. Calls on the open span may come as one sum, except while it {@link #needsEachCall}.
+   */
+  public void count(CounterKey period, long keysSpan, Usage change, long nextSpan) {
+    new Counting(books, nextSpan).count(tab(period), keysSpan, change);
+  }
+
+  /** Gives back the room of work in that period, unless the period is over. */
+  public void refund(CounterKey period, long keysSpan, long amount, long nextSpan) {
+    books
+        .findTab(period)
+        .filter(Tab::isRunning)
+        .ifPresent(tab -> new Counting(books, nextSpan).refund(tab, keysSpan, amount));
+  }
+
+  /** Saves memory, once no key with a lower number can be refunded, except open holds. */
+  public void fold(long oldestKeysSpan) {
+    new Folding(books).fold(oldestKeysSpan);
+  }
+
+  /** Drops a final period, and returns its last reading. */
+  public Reading forget(CounterKey period) {
+    Reading last = reading(period);
+    if (!last.isFinal()) {
+      throw new AssertionError(period + " is not final");
+    }
+    books.tabs.remove(tab(period));
+    return last;
+  }
+
+  /** The last {@code nextSpan} that it has had a use for. */
+  public long spanNumber() {
+    return books.spanNumber;
+  }
+
+  public boolean isInOpenSpan(CounterKey period, long keysSpan) {
+    return tab(period).spansOf(keysSpan).stream().anyMatch(books::isOpen);
+  }
+
+  /**
+   * Whether something waits for what the open span's holds give back, so that the order of its
+   * calls matters. A split workspace must then keep the current budget gathered.
+   */
+  public boolean needsEachCall() {
+    Tab current = books.current();
+    return current != null
+        && ((!current.soft && current.debt() > 0)
+            || books.tabs.stream()
+                .anyMatch(tab -> tab.mayCallBack() || tab.waitsFor(current.size)));
+  }
+
+  /** The most that a hard limit can admit in that period, or add to one of its holds. */
+  public long room(CounterKey period) {
+    Tab tab = tab(period);
+    if (tab.isCurrent() || tab.size.rolled == 0) {
+      return books.room(tab).sum();
+    }
+    Wallet trial = copy();
+    new Settlement(trial.books).callBackSize(trial.tab(period), Rules.MAX_AMOUNT);
+    return trial.books.room(trial.tab(period)).sum();
+  }
+
+  public Reading reading(CounterKey period) {
+    Tab tab = tab(period);
+    long room = books.room(tab).only(source -> tab.isCurrent() || !source.isCredit()).sum();
+    return new Reading(
+        tab.taken() + room,
+        tab.refunded + tab.sum(Span::used),
+        Tab.bounded(tab.sum(span -> span.held)),
+        tab.debt(),
+        tab.isFinal());
+  }
+
+  /**
+   * The credit and the current period's grants that have something left, in the order of paying.
+   */
+  public List<Balance> balances() {
+    Tab current = books.current();
+    Parts pledges = books.pledges();
+    Parts left = books.spare();
+    pledges.forEach(left::add);
+    return left
+        .only(it -> it.isCredit() || (current != null && current.maySpend(it)))
+        .sources()
+        .stream()
+        .filter(source -> !source.key.isEmpty())
+        .map(source -> new Balance(Grant.of(source), left.of(source), pledges.of(source)))
+        .toList();
+  }
+
+  public Optional<Grant> findGrant(String key) {
+    return books.findGrant(key).map(Grant::of);
+  }
+
+  public boolean isTakenBack(String key) {
+    return books.findGrant(key).filter(Source::isTakenBack).isPresent();
+  }
+
+  /** An estimate from above of the heap that it takes. */
+  public long footprintBytes() {
+    return WALLET_BYTES
+        + books.sources.stream().mapToLong(it -> SOURCE_BYTES + 2L * it.key.length()).sum()
+        + books.tabs.stream().mapToLong(tab -> TAB_BYTES + bytesOf(tab.reach)).sum()
+        + books.spans().mapToLong(span -> SPAN_BYTES + bytesOf(span.parts)).sum();
+  }
+
+  private static long bytesOf(Parts parts) {
+    return (long) PART_BYTES * parts.sources().size();
+  }
+
+  /** It shares nothing with this one, so an event can be tried on it. */
+  public Wallet copy() {
+    ByteWriter out = new ByteWriter();
+    write(out);
+    return read(new ByteReader(out.toArray()));
+  }
+
+  public void write(ByteWriter out) {
+    BooksCodec.write(books, out);
+  }
+
+  public static Wallet read(ByteReader in) {
+    return new Wallet(new BooksCodec(in).read());
+  }
+
+  Books books() {
+    return books;
+  }
+
+  private Tab tab(CounterKey period) {
+    return books.findTab(period).orElseThrow();
+  }
+
+  private void settle() {
+    new Settlement(books).run();
+  }
+}
