@@ -10,4 +10,4 @@
 
 **Cost.** Many lanes that merge or checkpoint at once can use up the reserve sooner than one. A write that finds no room is tried again later, as on any full disk.
 
-**Test.** Only the case on real processes with small volumes shows it. The fix deleted the code, and has no unit test.
+**Test.** `DiskReserveTest` assembles a server with eight lanes, and reads the reserve of each lane's store. Only real processes on small volumes show the `busy` answers themselves.

@@ -8,4 +8,4 @@
 
 **Cost.** None was found.
 
-**Test.** `RestoredCustomersTest`. Only the finder's script shows the lost keys.
+**Test.** `RestoredCustomersTest`. For the lost keys, `RestoreSubjectsTest` has `besideLostKeysAChargeStaysUsedAfterACut` and `besideLostKeysAChargeAfterTheBackupEntersTheHistory`.

@@ -8,4 +8,4 @@
 
 **Cost.** None was found.
 
-**Test.** `RestoreSignUpsTest` and `RestoredCustomersTest`. Only the finder's script shows the second restore.
+**Test.** `RestoreSignUpsTest` and `RestoredCustomersTest`. `RestoreSubjectsTest.aSecondRestoreLeavesOutTheOverrideThatTheFirstUndid` shows the second restore.

@@ -8,4 +8,9 @@
 
 **Cost.** More periods are named after a salvage.
 
-**Test.** `RestoreLossTest.aSalvageNamesWhatOnlyTheLostHomeKnew`. Only the finder's scripts show the others.
+**Test.** `RestoreLossTest.aSalvageNamesWhatOnlyTheLostHomeKnew`. For the credit that a hold kept, `RestoreCreditsTest.creditThatAHoldKeptUntilItsTakeBackLeavesTheNextPeriodUndetermined`. Both show only that the period is named. `RestoreMixedAgesTest` has the others:
+
+- `aSignUpBetweenTwoPartsKeepsTheDefaultPlanOfItsTime`
+- `anApplyReachesAWorkspaceThatWasCopiedAfterThePlans`
+- `aSalvageKeepsOverridesFromBeforeAnAnchorThatASurvivorSaw`
+- `aLostRangeGetsItsLoggedLimitsFromBeforeAnEarlierRestore`

@@ -178,6 +178,27 @@ class RestoreCreditsTest extends LoggedCluster {
     }
   }
 
+  @Test
+  void creditThatAHoldKeptUntilItsTakeBackLeavesTheNextPeriodUndetermined() throws IOException {
+    var minutely = new LimitSpec(NAME, PeriodKind.MINUTE, "UTC", rig.nowMs() - 1_000);
+    change(new Request.PutLimit("acme", NAME, minutely, 100, null, 0));
+    changeCalmly(new Request.Grant("acme", NAME, "bought", 500, Answer.NEVER));
+    long heldAtMs = rig.nowMs();
+    source.ask(Request.Decide.reserve("acme", "job", tokens(600), 600_000));
+    rig.backUp(false);
+    source.pause(60_000);
+    spend(Op.RECORD, 400);
+    source.pause(2_000);
+    List<LoggedChange> log = new ArrayList<>(changes);
+    log.add(takeBack());
+    source.pause(2_000);
+    source.ask(Request.Decide.release("acme", "job"));
+    work.add(new WorkLine("release", "acme", "job", tokens(600), heldAtMs, Op.RELEASE));
+
+    assertThat(bills(source, rig.nowMs())).containsExactly(List.of(100L, 100L, 300L));
+    assertUndetermined(billing(work).withChanges(log), "how much had been used at take back");
+  }
+
   private void spend500OfCredit() throws IOException {
     var minutely = new LimitSpec(NAME, PeriodKind.MINUTE, "UTC", rig.nowMs() - 1_000);
     change(new Request.PutLimit("acme", NAME, minutely.withRollover(450), 100, null, 0));

@@ -172,7 +172,7 @@ class RestoreLossTest {
   void aSalvagedWindowHasTheWorkThatOnlyANewerHolderKnows() throws IOException {
     LimitSpec spec = LimitSpec.of(METER, PeriodKind.HOUR).withSliding(true);
     source.ask(new Request.PutLimit("w", "rate", spec, 1_000, null, 0));
-    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    rig.splitOnto("w", source.names.subList(0, 3), source.names.subList(3, 6));
     rig.backUp(false);
     List<WorkLine> logged = new ArrayList<>();
     IntStream.range(0, 10).forEach(i -> chargeAndLog("c" + i, 5, logged));
@@ -191,7 +191,7 @@ class RestoreLossTest {
   @ValueSource(booleans = {false, true})
   void aSalvageNamesWhatOnlyTheLostHomeKnew(boolean takesCreditBack) throws IOException {
     source.ask(new Request.Grant("w", METER, "paid", 5_000, Answer.NEVER));
-    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    rig.splitOnto("w", source.names.subList(0, 3), source.names.subList(3, 6));
     rig.backUp(false);
     List<LoggedChange> changes = new ArrayList<>();
     if (takesCreditBack) {
@@ -282,7 +282,7 @@ class RestoreLossTest {
   @ValueSource(ints = {0, 1})
   void aLostRangeOfASplitWorkspaceIsNamedAndItsWorkBilledOnce(int lost) throws IOException {
     source.ask(charges.subList(0, 100));
-    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    rig.splitOnto("w", source.names.subList(0, 3), source.names.subList(3, 6));
     source.ask(charges.subList(100, KEYS));
     source.ranges("w").get(lost).replicas().forEach(source::cutPower);
     rig.backUp(true);
@@ -309,7 +309,7 @@ class RestoreLossTest {
     rig.backUp(false);
     source.pause(1_000);
     source.ask(commits);
-    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    rig.splitOnto("w", source.names.subList(0, 3), source.names.subList(3, 6));
     source.ranges("w").getLast().replicas().forEach(source::cutPower);
     rig.backUp(true);
 
@@ -330,7 +330,7 @@ class RestoreLossTest {
     assertThat(source.ask(Decide.charge("w", "early", tokens(1))).status())
         .isEqualTo(Status.ALLOWED);
     source.pause(180_000);
-    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    rig.splitOnto("w", source.names.subList(0, 3), source.names.subList(3, 6));
     long lostAtMs = rig.nowMs();
     source.ranges("w").getFirst().replicas().forEach(source::cutPower);
     rig.backUp(true);
@@ -383,7 +383,7 @@ class RestoreLossTest {
 
   /** Returns a charge of 5 in the second range, which only home can decide. */
   private Decide claimOnAGatheredBudget() {
-    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    rig.splitOnto("w", source.names.subList(0, 3), source.names.subList(3, 6));
     source.ask(Decide.charge("w", "most", tokens(990)));
     source.ask(Decide.charge("w", "too much", tokens(11)));
     return IntStream.range(0, 100)
@@ -407,13 +407,6 @@ class RestoreLossTest {
     var allowed = (Answer.Allowed) source.ask(Decide.charge("w", key, tokens(amount)));
     logged.add(line("w", key, amount, allowed.decidedAtMs()));
     source.pause(1_000);
-  }
-
-  private void splitOnto(List<String> lower, List<String> upper) {
-    source.admin(new AdminRequest.Split("w", 2, true, 0));
-    source.await(
-        "the placement",
-        () -> source.stepTowards("w", 0, lower) && source.stepTowards("w", 1, upper));
   }
 
   private static Restore.Options skipping(List<WorkLine> work) {

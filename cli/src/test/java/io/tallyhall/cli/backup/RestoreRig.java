@@ -9,6 +9,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.fake.MemoryDisk;
@@ -28,7 +29,11 @@ final class RestoreRig {
   }
 
   RestoreRig(int nodes, Zones zones) throws IOException {
-    source = new MemoryAccess(nodes, 1, 0, zones);
+    this(new MemoryAccess(nodes, 1, 0, zones));
+  }
+
+  private RestoreRig(MemoryAccess source) {
+    this.source = source;
   }
 
   static WorkLine line(String workspace, String key, long amount, long timeMs) {
@@ -48,6 +53,13 @@ final class RestoreRig {
 
   long nowMs() {
     return source.cluster.clock().wallMillis();
+  }
+
+  void splitOnto(String workspace, List<String> lower, List<String> upper) {
+    source.admin(new AdminRequest.Split(workspace, 2, true, 0));
+    source.await(
+        "the placement",
+        () -> source.stepTowards(workspace, 0, lower) && source.stepTowards(workspace, 1, upper));
   }
 
   Backup.Result backUp(boolean salvage) throws IOException {
@@ -85,6 +97,13 @@ final class RestoreRig {
 
   MemoryAccess newCluster(long laterMs) throws IOException {
     return new MemoryAccess(3, 2, source.millis() + laterMs);
+  }
+
+  /** A rig around a new cluster that has this backup, and nothing of any log. */
+  RestoreRig restoredInto(int nodes) throws IOException {
+    MemoryAccess copy = new MemoryAccess(nodes, 3, source.millis());
+    restore(copy, Restore.Options.ONLY_THE_BACKUP);
+    return new RestoreRig(copy);
   }
 
   Restore.Result restore(MemoryAccess copy, Restore.Options options) throws IOException {

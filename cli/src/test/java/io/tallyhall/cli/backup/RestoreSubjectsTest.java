@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.ChangeTerms;
+import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
@@ -18,10 +21,13 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.SubjectKey;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.platform.Zones;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -179,6 +185,91 @@ class RestoreSubjectsTest {
     MemoryAccess copy = restore(RestoreRig.billing(work).withChanges(List.of(put, cut)).guessing());
 
     assertThat(figures(copy, ANN)).containsExactly(10L, 10L, 0L, 0L);
+  }
+
+  @Test
+  void aSecondRestoreLeavesOutTheOverrideThatTheFirstUndid() throws IOException {
+    rig.backUp(false);
+    source.pause(2_000);
+    LoggedChange mistake = override(new SetOverride("acme", ANN, "member", 9_000L, 0));
+    RestoreRig restored = rig.restoredInto(3);
+    restored.source.ask(Request.Decide.record("acme", "k", tokens(600)).by(ANN));
+    restored.backUp(false);
+    MemoryAccess second = restored.newCluster(0);
+
+    restored.restore(second, RestoreRig.billing(List.of()).withChanges(List.of(mistake)));
+
+    assertThat(figures(second, ANN)).containsExactly(100L, 100L, 0L, 500L);
+  }
+
+  @Test
+  void besideLostKeysAChargeStaysUsedAfterACut() throws IOException {
+    MemoryAccess copy = chargeCutAndRestoreWithoutKeys();
+
+    var read = new ReadSubject("unsplit", ANN, null);
+    assertThat(List.of(source, copy))
+        .extracting(cluster -> ((Answer.Usage) cluster.ask(read)).limits().getFirst())
+        .extracting(row -> List.of(row.used(), row.overage()))
+        .containsOnly(List.of(800L, 0L));
+  }
+
+  @Test
+  void besideLostKeysAChargeAfterTheBackupEntersTheHistory() throws IOException {
+    MemoryAccess copy = chargeCutAndRestoreWithoutKeys();
+
+    var read = new ReadHistory("unsplit", ReadHistory.Step.DAY, List.of());
+    assertThat(((HistoryPage) copy.ask(read)).rows())
+        .extracting(row -> row.amounts().get("tokens"))
+        .containsExactly(800L);
+  }
+
+  /** Ann is allowed 100 before the backup and 700 after it, and is then cut to 50. */
+  private MemoryAccess chargeCutAndRestoreWithoutKeys() throws IOException {
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.YEAR).withPer(Per.MEMBER);
+    source.ask(new Request.PutLimit("unsplit", "member", spec, 1_000, null, 0));
+    var itemise = new WorkspaceChange.Put(WorkspaceEdit.NONE.itemising(true), null);
+    source.ask(new WorkspaceChange("unsplit", itemise, ChangeTerms.of(0)));
+    WorkLine before = chargeAnn("unsplit", "before", 100);
+    rig.backUp(false);
+    WorkLine after = chargeAnn("unsplit", "after", 700);
+    LoggedChange cut = override(new SetOverride("unsplit", ANN, "member", 50L, 0));
+    rig.folder.list().stream().filter(it -> it.endsWith(".records")).forEach(rig.folder::rot);
+    return restore(
+        new Restore.Options(List.of(before, after), List.of(), true, Zones.UTC_ONLY)
+            .withChanges(List.of(cut)));
+  }
+
+  private WorkLine chargeAnn(String workspace, String key, long amount) {
+    source.pause(2_000);
+    var charge = Request.Decide.charge(workspace, key, tokens(amount)).by(ANN);
+    long timeMs = ((Answer.Allowed) source.ask(charge)).decidedAtMs();
+    source.pause(2_000);
+    return new WorkLine(key, workspace, key, tokens(amount), timeMs, Op.CHARGE).by(ANN);
+  }
+
+  private LoggedChange override(SetOverride request) {
+    assertThat(source.ask(request).status()).isEqualTo(Status.OK);
+    var line = new LoggedChange.OfOverride("the override", request, rig.nowMs());
+    source.pause(2_000);
+    return line;
+  }
+
+  @Test
+  void aCommitIsBilledToItsHoldsPeriodThoughThatEndedBeforeTheBackup() throws IOException {
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.MINUTE).withPer(Per.MEMBER);
+    source.ask(new Request.PutLimit("acme", "minute", spec, 100, null, 0));
+    WorkLine commit = line("held", 20, Op.COMMIT).by(ANN);
+    source.ask(reserve("held", 30, 600_000));
+    source.pause(62_000);
+    source.ask(charge("in the next minute", 1, BOB));
+    rig.backUp(false);
+
+    MemoryAccess copy = restore(RestoreRig.billing(List.of(commit)));
+
+    assertThat(((Answer.Usage) copy.ask(new ReadSubject("acme", ANN, commit.timeMs()))).limits())
+        .filteredOn(row -> row.name().equals("minute"))
+        .extracting(row -> List.of(row.used(), row.held(), row.overage()))
+        .containsExactly(List.of(20L, 0L, 0L));
   }
 
   @Test
