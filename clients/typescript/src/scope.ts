@@ -45,6 +45,8 @@ export class Scope implements Reservation {
   #idleAt = 0;
   /** When the newest running report or extension left, until it ends. */
   #askedAt?: number;
+  /** Whether the last look would have extended the hold, but for that call. */
+  #owesExtension = false;
 
   constructor(
     readonly resender: Resender,
@@ -259,6 +261,7 @@ export class Scope implements Reservation {
       this.#askedAt === undefined
         ? hasNews || now >= this.#extendAt
         : sumOf(beyond(totals, this.#tally.sent)) > 0 && now - this.#askedAt > REPORT_MS / 2;
+    this.#owesExtension = !isNeeded && now >= this.#extendAt;
     if (!isNeeded) {
       return;
     }
@@ -266,7 +269,12 @@ export class Scope implements Reservation {
     const isWanted = () => this.#askedAt === now && !this.#tally.hasEnded;
     // A silent node must leave time to ask another before the hold expires.
     const calls = this.#calls(Math.max(this.#ttlMs / 3, 250), isWanted);
-    const answer = await (hasNews ? this.#report(totals, calls) : this.#extend(calls));
+    const ask = () => (hasNews ? this.#report(totals, calls) : this.#extend(calls));
+    let answer = await ask();
+    while (isUndecided(answer) && this.#owesExtension && isWanted()) {
+      this.#owesExtension = false;
+      answer = await ask();
+    }
     if (this.#askedAt === now) {
       this.#askedAt = undefined;
       if (!isUndecided(answer)) {

@@ -63,6 +63,8 @@ class Scope:
         self._extend_at = self._idle_at = 0.0
         # When the newest running report or extension left, until it ends.
         self._asked_at: float | None = None
+        # Whether the last look would have extended the hold, but for that call.
+        self._owes_extension = False
 
     def reserve(self) -> Steps[None]:
         """Raises `Refused` unless the hold is open."""
@@ -198,16 +200,23 @@ class Scope:
             is_needed = tally.totals != self._reported or now >= self._extend_at
         else:
             is_needed = tally.totals != tally.sent and now - self._asked_at > REPORT_SECONDS / 2
+        self._owes_extension = not is_needed and now >= self._extend_at
         if is_needed:
             self._asked_at, tally.sent = now, tally.totals
             background().start(self._keep_open(tally.totals, now), self.send)
 
     def _keep_open(self, totals: Amounts, now: float) -> Steps[None]:
-        call = self._extension() if totals == self._reported else self._report(totals)
+        def is_wanted() -> bool:
+            return self._asked_at == now and not self.tally.has_ended
+
         # A silent node must leave time to ask another before the hold expires.
         at_most = max(self._ttl / 3, _MIN_EXTENSION_SECONDS)
-        steps = self._ask(call, at_most, lambda: self._asked_at == now and not self.tally.has_ended)
-        status = (yield from steps).status
+        while True:
+            call = self._extension() if totals == self._reported else self._report(totals)
+            status = (yield from self._ask(call, at_most, is_wanted)).status
+            if not (status in UNDECIDED and self._owes_extension and is_wanted()):
+                break
+            self._owes_extension = False
         if self._asked_at == now:
             self._asked_at = None
             if status not in UNDECIDED:
