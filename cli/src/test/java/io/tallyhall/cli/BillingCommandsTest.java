@@ -120,6 +120,19 @@ class BillingCommandsTest {
   }
 
   @Test
+  void importingAnExportEndsLaterOptions() throws IOException {
+    run("limits set undone calls 5 --period month").ok();
+    String before = run("limits export").ok();
+    String header = "workspace,name,limit,period,rollover,alert_at\n";
+
+    for (String text : List.of(before, run("limits export --json").ok())) {
+      run("limits import " + file(header + "undone,calls,9,month,5000,80")).ok();
+      run("limits import " + file(text)).ok();
+      assertThat(run("limits export").ok()).isEqualTo(before);
+    }
+  }
+
+  @Test
   void aWindowIsExportedOnlyIfItIsKeptAndFinal() throws Exception {
     run("limits set london tokens 5 --period month --time-zone Europe/London").ok();
     run("limits set london rpm 5 --period minute").ok();

@@ -63,6 +63,9 @@ public record LimitRow(
   public static final List<String> FIELDS =
       Stream.concat(DEFINITION.stream(), Stream.of("replace")).toList();
 
+  /** The fields that a row can turn off. */
+  public static final List<Field> OPTIONS = List.copyOf(EnumSet.range(Field.PER, Field.ALERT_AT));
+
   private static final Set<String> FLAGS = Set.of("sliding", "soft", "replace");
 
   /** Fields that are ignored. Any other is refused, so that a misspelt zone cannot become UTC. */
@@ -111,8 +114,9 @@ public record LimitRow(
         Omitted.where(each -> field.apply(each.toString()).isEmpty()));
   }
 
+  /** An export in CSV puts an apostrophe before that word in every column. */
   private static String unlessNone(String text) {
-    return text.equalsIgnoreCase("none") ? "" : text;
+    return text.matches("(?i)'?none") ? "" : text;
   }
 
   /** Whether it is the flag or the list that such a field has, which is read as it is written. */
@@ -128,7 +132,7 @@ public record LimitRow(
     fields.putAll(new PlanLimit(name, spec, limit).toFields());
     // An anchor has been read in some zone already.
     Omitted leftOut = spec.anchorMs() == null ? omitted : omitted.but(Field.TIME_ZONE);
-    for (Field each : EnumSet.range(Field.PER, Field.ALERT_AT)) {
+    for (Field each : OPTIONS) {
       if (leftOut.has(each)) {
         fields.remove(each.toString(), each.off());
       } else {

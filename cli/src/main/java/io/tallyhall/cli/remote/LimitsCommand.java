@@ -313,9 +313,11 @@ public final class LimitsCommand {
       ArrayNode rows = answer.putArray("limits");
       for (Map.Entry<String, JsonNode> workspace : read.entrySet()) {
         for (JsonNode limit : workspace.getValue()) {
-          rows.addObject()
-              .put("workspace", workspace.getKey())
-              .setAll(((ObjectNode) limit).retain(LimitRow.DEFINITION));
+          ObjectNode row = rows.addObject().put("workspace", workspace.getKey());
+          row.setAll(((ObjectNode) limit).retain(LimitRow.DEFINITION));
+          // An import would keep whatever value an option that is left out has by then.
+          LimitRow.OPTIONS.forEach(
+              option -> row.putIfAbsent(option.toString(), Api.JSON.valueToTree(option.off())));
         }
       }
       return answer;
