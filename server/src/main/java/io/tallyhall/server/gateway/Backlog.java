@@ -118,7 +118,7 @@ public final class Backlog {
     while (hasRoomInMemory() && files.hasUnread()) {
       Path file = files.nextUnread();
       try {
-        List<FollowUp> batch = FollowUpFiles.read(file);
+        List<FollowUp> batch = files.begin(file);
         var left = new AtomicInteger(batch.size());
         Runnable ended =
             () -> {

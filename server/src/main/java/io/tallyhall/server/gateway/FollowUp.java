@@ -13,15 +13,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param takenAtMs by this machine's clock
  * @param unconfirmedToken the hash of its caller's token, if that was in doubt
+ * @param inDoubt whether an attempt may have taken effect
  */
-public record FollowUp(Request.Decide request, long takenAtMs, @Nullable String unconfirmedToken) {
+public record FollowUp(
+    Request.Decide request, long takenAtMs, @Nullable String unconfirmedToken, boolean inDoubt) {
   static FollowUp of(Request.Decide call, @Nullable String unconfirmedToken) {
     Request.Decide request = call.op() == Op.CHARGE ? call.asFinishOnly() : call;
-    return new FollowUp(request, System.currentTimeMillis(), unconfirmedToken);
+    return new FollowUp(request, System.currentTimeMillis(), unconfirmedToken, false);
   }
 
   static FollowUp refundOf(Request.Decide charge) {
     return of(Request.Decide.refund(charge.workspace(), charge.key(), Amounts.NONE), null);
+  }
+
+  FollowUp inDoubtIf(boolean mayHaveTakenEffect) {
+    return mayHaveTakenEffect ? new FollowUp(request, takenAtMs, unconfirmedToken, true) : this;
   }
 
   void write(ByteWriter out) {
@@ -29,19 +35,26 @@ public record FollowUp(Request.Decide request, long takenAtMs, @Nullable String 
     RequestCodec.write(request, encoded);
     out.bytes(encoded.toArray())
         .fixed64(takenAtMs)
+        .bool(inDoubt)
         .optional(unconfirmedToken, (hash, to) -> to.string(hash));
   }
 
-  /** A file may outlast the retention, so a record says how old it is, and is not billed again. */
-  static FollowUp read(ByteReader in) {
+  /**
+   * A record that may have been billed says how old it is, so that a cluster that has forgotten or
+   * lost its key refuses it. So does an old one, whose file may have come back with a copy of the
+   * disk.
+   */
+  static FollowUp read(ByteReader in, boolean wasBegun) {
     var call = (Request.Decide) RequestCodec.read(new ByteReader(in.bytes()));
     long takenAtMs = in.fixed64();
-    if (call.op() == Op.RECORD) {
+    boolean inDoubt = in.bool() || wasBegun;
+    boolean isOld = System.currentTimeMillis() - takenAtMs > FollowUps.PATIENCE_MS;
+    if (call.op() == Op.RECORD && (inDoubt || isOld)) {
       call =
           new Request.Decide(
                   Op.RECORD, call.workspace(), call.key(), call.amounts(), 0, false, takenAtMs)
               .by(call.party());
     }
-    return new FollowUp(call, takenAtMs, in.optional(ByteReader::string));
+    return new FollowUp(call, takenAtMs, in.optional(ByteReader::string), inDoubt);
   }
 }

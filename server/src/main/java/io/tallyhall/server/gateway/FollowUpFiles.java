@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.zip.CRC32C;
 /** A folder with a file for each batch of follow-ups. One thread at a time may use it. */
 final class FollowUpFiles {
   private static final String SUFFIX = ".calls";
+  private static final String BEGUN_SUFFIX = ".begun" + SUFFIX;
   private static final long MOST_BYTES = 1L << 30;
   private static final int BLOCK_BYTES = 4_096;
 
@@ -63,22 +65,37 @@ final class FollowUpFiles {
   }
 
   void readLater(Path file) {
-    unread.add(file);
+    unread.add(Files.exists(asBegun(file)) ? asBegun(file) : file);
   }
 
-  /** Throws an unchecked exception if the file is damaged. */
-  static List<FollowUp> read(Path file) throws IOException {
+  /**
+   * Reads a file, and renames it to tell later runs that its calls may have been sent. Throws an
+   * unchecked exception if the file is damaged.
+   */
+  List<FollowUp> begin(Path file) throws IOException {
     var in = new ByteReader(Base64.getDecoder().decode(Files.readAllBytes(file)));
     byte[] calls = in.bytes();
     if (in.fixed64() != checksum(calls)) {
       throw new IllegalArgumentException("its checksum is wrong");
     }
-    return new ByteReader(calls).list(FollowUp::read);
+    Path begun = asBegun(file);
+    List<FollowUp> batch =
+        new ByteReader(calls).list(call -> FollowUp.read(call, file.equals(begun)));
+    Files.move(file, begun, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.sync(folder);
+    return batch;
+  }
+
+  private static Path asBegun(Path file) {
+    String name = file.getFileName().toString();
+    return name.endsWith(BEGUN_SUFFIX)
+        ? file
+        : file.resolveSibling(name.replace(SUFFIX, BEGUN_SUFFIX));
   }
 
   void delete(Path file) throws IOException {
-    long size = Files.size(file);
-    Files.delete(file);
+    long size = Files.size(asBegun(file));
+    Files.delete(asBegun(file));
     bytes -= size + BLOCK_BYTES;
   }
 

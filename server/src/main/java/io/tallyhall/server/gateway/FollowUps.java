@@ -24,6 +24,7 @@ final class FollowUps {
 
   private static final class Task {
     FollowUp followUp;
+    boolean awaitsAnswer;
     final long untilMs;
 
     /** Null unless a file has it. */
@@ -72,7 +73,7 @@ final class FollowUps {
     more.forEach(backlog::storeAtStop);
     open.stream()
         .filter(task -> task.dropFromFile == null)
-        .forEach(task -> backlog.storeAtStop(task.followUp));
+        .forEach(task -> backlog.storeAtStop(task.followUp.inDoubtIf(task.awaitsAnswer)));
   }
 
   /** One workspace's follow-ups. */
@@ -95,6 +96,10 @@ final class FollowUps {
     }
 
     private void send(Task task) {
+      if (stopped) {
+        // The next run would not know of this attempt.
+        return;
+      }
       FollowUp followUp = task.followUp;
       String hash = followUp.unconfirmedToken();
       Answer refusal = hash == null ? null : accessOfHash.apply(hash).refuse(followUp.request());
@@ -104,12 +109,15 @@ final class FollowUps {
       } else if (refusal != null) {
         answered(task, refusal);
       } else {
+        task.awaitsAnswer = true;
         cluster.send(followUp.request(), answer -> answered(task, answer));
       }
     }
 
     private void answered(Task task, Answer answer) {
+      task.awaitsAnswer = false;
       if (answer instanceof Answer.Retry) {
+        task.followUp = task.followUp.inDoubtIf(answer.status() == Status.UNKNOWN);
         // To the back, so that one that stays refused holds up no other.
         waiting.add(task);
         cluster.after(PAUSE_MS, this::sendNext);

@@ -95,7 +95,9 @@ public final class Gate {
     if (isLeftToNextRun) {
       return unknown("this node is stopping, and will finish the call when it is back");
     } else if (call.kind() == Kind.RECORD) {
-      return answer instanceof Answer.Retry ? followUp(request, null) : answer;
+      return answer instanceof Answer.Retry
+          ? followUp(FollowUp.of(request, null).inDoubtIf(answer.status() == Status.UNKNOWN))
+          : answer;
     }
     // A proxy with its own id may have asked another node meanwhile, and served the request.
     return call.requestId() == null ? afterCharge(request, answer, callerWaits) : answer;
@@ -118,7 +120,11 @@ public final class Gate {
    * @param unconfirmedToken the hash of a token that must first turn out to allow the call
    */
   public Answer followUp(Request.Decide request, @Nullable String unconfirmedToken) {
-    followUps.add(FollowUp.of(request, unconfirmedToken));
+    return followUp(FollowUp.of(request, unconfirmedToken));
+  }
+
+  private Answer followUp(FollowUp call) {
+    followUps.add(call);
     return unknown("the call is not known to be done yet; this node will go on trying");
   }
 
@@ -130,7 +136,8 @@ public final class Gate {
   /** Gives every unfinished call to the backlog. None of their charges is called allowed later. */
   public void stop() {
     stopped = true;
-    followUps.stop(undecided.stream().map(request -> FollowUp.of(request, null)).toList());
+    followUps.stop(
+        undecided.stream().map(request -> FollowUp.of(request, null).inDoubtIf(true)).toList());
   }
 
   private static Answer unknown(String message) {

@@ -266,6 +266,36 @@ class GateTest {
   }
 
   @Test
+  void aStoredRecordHasNoAgeUntilItMayHaveBeenBilled() throws IOException {
+    Decide refused = recordAnswered(BUSY, BUSY);
+    recordAnswered(UNKNOWN, BUSY);
+    recordAnswered(BUSY, UNKNOWN);
+    cluster.pass(FollowUps.PAUSE_MS);
+    refuseAll();
+    Decide spilled = recordAnswered(BUSY);
+    recordAnswered(UNKNOWN);
+
+    assertThat(sentByTheNextRun())
+        .hasSize(5)
+        .filteredOn(call -> call.firstSentAtMs() == 0)
+        .containsExactlyInAnyOrder(refused, spilled);
+    assertThat(sentByTheNextRun()).hasSize(5).allMatch(call -> call.firstSentAtMs() > 0);
+  }
+
+  private Decide recordAnswered(Answer... answers) {
+    Decide record = ask(Kind.RECORD, "acme", null);
+    List.of(answers).forEach(cluster::answer);
+    return record;
+  }
+
+  private List<Decide> sentByTheNextRun() throws IOException {
+    gate.stop();
+    restart();
+    backlog.resume(gate::resume);
+    return cluster.unanswered.stream().map(sent -> (Decide) sent.request()).toList();
+  }
+
+  @Test
   void aDamagedFileBillsNothing() throws IOException {
     ask(Kind.RECORD, "acme", null);
     gate.stop();
