@@ -5,6 +5,7 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.wire.RequestCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -39,22 +40,28 @@ public record FollowUp(
         .optional(unconfirmedToken, (hash, to) -> to.string(hash));
   }
 
+  static FollowUp read(ByteReader in) {
+    if (!(RequestCodec.read(new ByteReader(in.bytes())) instanceof Request.Decide call)) {
+      throw new MalformedException("a follow-up must be a call on a key");
+    }
+    long takenAtMs = in.fixed64();
+    boolean inDoubt = in.bool();
+    return new FollowUp(call, takenAtMs, in.optional(ByteReader::string), inDoubt);
+  }
+
   /**
    * A record that may have been billed says how old it is, so that a cluster that has forgotten or
    * lost its key refuses it. So does an old one, whose file may have come back with a copy of the
    * disk.
    */
-  static FollowUp read(ByteReader in, boolean wasBegun) {
-    var call = (Request.Decide) RequestCodec.read(new ByteReader(in.bytes()));
-    long takenAtMs = in.fixed64();
-    boolean inDoubt = in.bool() || wasBegun;
+  FollowUp resumed() {
     boolean isOld = System.currentTimeMillis() - takenAtMs > FollowUps.PATIENCE_MS;
-    if (call.op() == Op.RECORD && (inDoubt || isOld)) {
-      call =
-          new Request.Decide(
-                  Op.RECORD, call.workspace(), call.key(), call.amounts(), 0, false, takenAtMs)
-              .by(call.party());
+    if (request.op() != Op.RECORD || !(inDoubt || isOld)) {
+      return this;
     }
-    return new FollowUp(call, takenAtMs, in.optional(ByteReader::string), inDoubt);
+    var dated =
+        new Request.Decide(
+            Op.RECORD, request.workspace(), request.key(), request.amounts(), 0, false, takenAtMs);
+    return new FollowUp(dated.by(request.party()), takenAtMs, unconfirmedToken, inDoubt);
   }
 }

@@ -80,7 +80,8 @@ final class FollowUpFiles {
     }
     Path begun = asBegun(file);
     List<FollowUp> batch =
-        new ByteReader(calls).list(call -> FollowUp.read(call, file.equals(begun)));
+        new ByteReader(calls)
+            .list(call -> FollowUp.read(call).inDoubtIf(file.equals(begun)).resumed());
     Files.move(file, begun, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.sync(folder);
     return batch;
