@@ -31,6 +31,53 @@ It costs availability. From a waiting change's instant, a holder answers `busy` 
 
 Two designs were rejected. Ending holds inside the credit's command could expire a hold whose commit had come in time. One census for each idle period would take too long after a long outage.
 
+## What was tried
+
+`DueOrderTest` compares the bills of a random history with no outage, with one, and with one in a split workspace. The first version failed 6 of 600 seeds. They were traced by printing each of `account.credits().all()` at every credit command, claim and end of a hold. All three changes below are in the patch.
+
+| Version | Seeds run | Stall | Other amounts |
+|---|---|---|---|
+| The first | 600 | 186, 313, 375, 495 | 293, 335 |
+| 1. An end does not wait for spare credit in its own budget. | 2,000 | 313, 1832, 1902 | 223, 293, 521, 1118, 1287, 1615, 1938 |
+| 2. Once credit has moved, ends keep their order within a budget too. | 2,000 | None | 223, 1287, 1938 |
+| 3. An end that needs no more than it holds also waits for freed credit. | 2,000 | None | 223, 521, 1938 |
+
+The stalls were a loop. A later hold called credit back, and was then put off because an earlier one was still open. The fetched credit looked spare, so the earlier hold waited for it to move on, and the later one fetched it again. In 335 it was the history with no outage that lost 100, on one such round trip. In 293 a budget had called back all that it lent, so it no longer counted as a rival and a later hold overtook. In 1287 a hold's size rolled over before a replaced limit's balance had arrived, which gave 930 where 700 is the most.
+
+A model that tested the first version on real processes found four more faults. The patch has their scripts in `experiments/due-order/`. Run them from the root with `PORT` set and `PYTHONPATH=testing/known-issues/cases`. The upgrade also needs `OLD`, a checkout of 0.6.0. The times are single runs on a crowded machine.
+
+| Script | First version | The patch |
+|---|---|---|
+| `holds-drain-slowly-after-outage` | Answers took 26.7 s behind 1,500 holds, since a sweep ended only 250 ms of expiries. | 0.3 s. `HoldSweeper` logs the ends in a row, and apply checks each turn. |
+| `first-outage-after-upgrade-keeps-no-order` | State from 0.6.0 got wrong bills, since holds ended before the order was announced. | Right. Home's sweeper waits for the announcement. |
+| `split-streams-end-slowly-after-outage` | Reads ended `unknown` for 21 s behind 20,000 holds. 0.6.0 answers at once. | **Still fails**, with 22 s. |
+| `outage-reorders-users-holds-and-downgrade` | 33 of 60 subjects of a split workspace got wrong amounts. | **Still fails**, with 33. |
+
 ## What was measured
 
-`DueOrderTest` compares the bills of a random history with no outage, with one, and with one in a split workspace. Of 600 seeds, 186, 313, 375 and 495 do not come to rest when split, and 293 and 335 give other amounts. None is traced yet. Overdue holds also drain slowly.
+- The scripts of the first four bugs pass on real processes. They are in `testing/known-issues/cases/`.
+- Of 1,505 tests of the ledger and range modules, 4 were skipped and 2 failed: seeds 223 and 1938. Seed 521 was added to the default seeds afterwards, and fails too.
+- 40 seeds of the simulation pass. Seeds 72050972 and 73004658 were not rerun.
+- The cost in throughput is not measured, and lint has not run. No bill in format 6 was compared with 0.6.0's, and the named cases were never seen to fail without the change.
+
+```sh
+mvn -B -q -pl core/range -am test -Dtest=DueOrderTest -Dseeds=2000 -Dsurefire.failIfNoSpecifiedTests=false
+```
+
+## Why seeds still fail
+
+A move of credit can lose some of it. `Handover.of` caps the rollover balance even for what was already part of that balance. So the number of moves decides an amount, and the histories make different numbers of moves.
+
+- **223, split, has 30 more overage.** A hold on two limits calls back 440 on one, and its claim is put off. A credit command returns the 440 and loses 30 to the cap before the claim is tried again.
+- **521 has 110 more balance, and 1938 has 70 less overage, both unsplit.** One hold frees rolled-over credit, and a later hold of the same budget needs more. With no outage, the credit moves on between them and is lost to the cap. After an outage, change 1 lets the later hold spend it at once.
+
+## Remaining steps
+
+1. Make a call-back part of its verdict. `Effects.callBackCredit` moves credit line by line, and `ClaimCommands` and `HoldRules.commit` can still put the end off afterwards. Work out all lines first, and move credit only if the end is decided. Then change 1 (`hasFreedCreditBeside`) can go. This should fix the three seeds above, but has not been tried. Moves that lose nothing, which `ledger/wallet` aims at, would remove their cause too.
+2. Drain split workspaces in bulk. By reading, `HoldTurns.mustWait` asks for a census for each 250 ms of expiries, and change 2 widens that. Let a census give each budget's earliest open end, and let home take all of a budget's ends up to a rival's. Also time an unsplit backlog that alternates between two ended periods, where change 3 needs a credit command between ends.
+3. Order the ends on subjects' limits around a waiting change. By reading, `DueOrder.addUnsettled` waits only for limits that take grants, and a holder judges a subject by whichever limit set it has.
+4. Announce the order for every home when the format rises, and after a restore. Only home's sweeper waits for it now, so another holder could still end a hold too early. Give both changes to `HoldSweeper` a Java test.
+5. Fix outage-skips-final-alert. When a watched period ends, `AlertRules` should keep a watch for the next one even if it is not stored, and `AlertSweeper` should open it. Then tighten the simulation's audit of final alerts.
+6. Check that restore replays a waiting change as of its instant.
+7. Describe in `core/formats.md` tag 55, the entry of `CreditEnds` that never ends, and values of `Credit.takenBack` below -2, which hold the instant of a take-back. **If format 7 has been released without this change, gate it on a new format.**
+8. Run 2,000 seeds of `DueOrderTest`, since the first 60 miss every fault above. Make the checks that are listed as not made, and run the full CI. Take the fixed bugs out of the known issues. The patch has their journal pages and the manual's new sentences.
