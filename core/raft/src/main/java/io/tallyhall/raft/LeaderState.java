@@ -215,11 +215,12 @@ final class LeaderState {
   }
 
   /**
-   * A long election raises the timeout too, so only a leader that has served is given that long.
+   * A long election raises the timeout too, so only a leader that has served, and still hears its
+   * quorum, is given that long.
    */
   boolean isStalled() {
     return ticksWithoutCommit
-        >= Math.max(Timeouts.STALLED, isServing() ? quorumTimeout.ticks() : 0);
+        >= Math.max(Timeouts.STALLED, isServing() && isInTouch() ? quorumTimeout.ticks() : 0);
   }
 
   boolean isInTouch() {

@@ -98,6 +98,21 @@ class ElectionTest {
   }
 
   @Test
+  void norThatItsWinnerHasLostItsQuorumAgain() {
+    TestGroup group = withCrashedLeader(3, 1);
+    group.isolate(2);
+    group.run(5_000);
+    group.blocked = _ -> false;
+    Raft leader = group.awaitLeader().raft();
+    group.blocked = _ -> true;
+    leader.propose(Entry.FIRST_HOST_KIND, new byte[] {1});
+
+    group.run(3_500);
+
+    assertThat(leader.isStalled()).isTrue();
+  }
+
+  @Test
   void besideAStarvedVoterTheFirstLeaderIsKept() {
     for (int seed = 1; seed <= SEEDS; seed++) {
       TestGroup group = withCrashedLeader(3, seed);
