@@ -69,6 +69,7 @@ public record Webhook(String url, String secret) {
     return URI.create(url).getAuthority();
   }
 
+  /** Stored URLs pass through here too, so this may refuse none that an earlier release took. */
   private static void checkUrl(String url) {
     Rules.check(url.length() <= LONGEST_URL, "url may have " + LONGEST_URL + " characters");
     Rules.check(url.matches("[!-~]*"), "url must be in ASCII, without spaces");
@@ -85,8 +86,7 @@ public record Webhook(String url, String secret) {
     }
     Rules.check(uri.getHost() != null, "url must have a host");
     Rules.check(uri.getUserInfo() == null, "url cannot have a user name or password");
-    Rules.check(
-        uri.getPort() != 0 && uri.getPort() <= 0xffff, "the port in url must be from 1 to 65535");
+    Rules.check(uri.getPort() <= 0xffff, "the port in url must be at most 65535");
   }
 
   private static String mac(byte[] key, String head, byte[] rest) {

@@ -3,6 +3,7 @@ package io.tallyhall.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +15,12 @@ class WebhookTest {
   void eachSecretIsNew() {
     assertThat(Webhook.withNewSecret(URL)).isNotEqualTo(Webhook.withNewSecret(URL));
     assertThat(Webhook.withNewSecret(URL).hasGuessableSecret()).isFalse();
+  }
+
+  @Test
+  void aUrlThatAnEarlierReleaseStoredIsStillRead() {
+    String stored = "http://shop.invalid:0/\n" + Webhook.withNewSecret(URL).secret();
+    assertThat(Webhook.in(Map.of(Webhook.SETTING, stored)).settingValue()).isEqualTo(stored);
   }
 
   @ParameterizedTest
