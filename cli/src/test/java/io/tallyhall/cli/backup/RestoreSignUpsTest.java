@@ -1,6 +1,7 @@
 package io.tallyhall.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.Op;
@@ -31,13 +32,28 @@ class RestoreSignUpsTest extends LoggedCluster {
 
   RestoreSignUpsTest() throws IOException {}
 
-  /** The larger amount is denied, and so is in no log. */
+  /** A denied call is in no log, so these two logs cannot be told apart. */
   @ParameterizedTest
-  @ValueSource(longs = {10, 101})
-  void aCallJustBeforeTheFirstPutBroughtTheDefaultPlan(long amount) throws IOException {
+  @ValueSource(booleans = {false, true})
+  void aSecondVersionAloneMayFollowADeniedCallOrAnUnloggedPut(boolean denied) throws IOException {
     putPlan("free", 100, true);
     rig.backUp(false);
-    spend(Op.CHARGE, amount);
+    if (denied) {
+      spend(Op.CHARGE, 101);
+    } else {
+      source.ask(other(4_000));
+    }
+    change(other(5_000));
+
+    assertThatThrownBy(() -> rig.restore(rig.newCluster(0), logs()))
+        .hasMessageContainingAll("nothing was changed", "whether a call brought the default plan");
+  }
+
+  @Test
+  void aCallJustBeforeTheFirstPutBroughtTheDefaultPlan() throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    spend(Op.CHARGE, 10);
     change(other(5_000));
 
     assertSameBills(restore(logs()), 2);

@@ -15,6 +15,7 @@ import java.util.List;
 final class SignUp {
   enum Verdict {
     GOT_THE_PLAN,
+    LIKELY,
     WENT_WITHOUT,
     UNKNOWN
   }
@@ -78,11 +79,13 @@ final class SignUp {
         changes.stream()
             .filter(line -> line.name().equals(first.name()))
             .noneMatch(line -> line.request() instanceof Request.PutLimit && line.version() <= 1);
-    return metALimit
-            || Math.min(firstCallMs, firstOverrideMs) < first.sentAtMs() - clocks.errorMs()
-            || plan.limits().stream().anyMatch(limit -> isNeeded(limit.spec().meter()))
-        ? Verdict.GOT_THE_PLAN
-        : Verdict.UNKNOWN;
+    // A log that lacks the first PUT has the same versions, so a logged call must bear them out.
+    if ((metALimit && firstCallMs <= first.timeMs() + clocks.errorMs())
+        || Math.min(firstCallMs, firstOverrideMs) < first.sentAtMs() - clocks.errorMs()
+        || plan.limits().stream().anyMatch(limit -> isNeeded(limit.spec().meter()))) {
+      return Verdict.GOT_THE_PLAN;
+    }
+    return metALimit ? Verdict.LIKELY : Verdict.UNKNOWN;
   }
 
   /** The workspace may have given the plan's limit a calendar of its own. */

@@ -213,10 +213,13 @@ final class WorkspaceReplay {
     }
     SignUp.Verdict verdict = start.verdictOn(defaults.getLast().plan(), budgets.changeRule());
     boolean byALoggedCall = start.beganWithALoggedCall();
-    if (verdict == SignUp.Verdict.UNKNOWN) {
+    if (verdict == SignUp.Verdict.LIKELY) {
+      lacking = "its first PUT or first call, to tell whether a call brought the default plan";
+    } else if (verdict == SignUp.Verdict.UNKNOWN) {
       lacking = "a version that tells whether a call brought the default plan before its first PUT";
     }
     if (verdict == SignUp.Verdict.GOT_THE_PLAN
+        || verdict == SignUp.Verdict.LIKELY
         || (verdict == SignUp.Verdict.UNKNOWN && byALoggedCall)) {
       giveDefaultAt(start.atMs(), byALoggedCall);
       firstCallMs = byALoggedCall ? start.firstCallMs : 0;

@@ -1,0 +1,13 @@
+# A restore gave the default plan to a customer whose first PUT was not logged
+
+**Found by** a model that tested this round's fixes on real processes. No release had the fault.
+
+**How it showed.** The restore exited 0, added the free plan beside a contract, and invented 4,000 of overage.
+
+**Cause.** [An earlier fix](restore-loses-default-plan.md) took a first logged version of 2 as proof of the default plan. A log that lacks version 1 looks the same.
+
+**Fix.** That version counts only beside a logged call that can have come first. Otherwise the restore names the workspace.
+
+**Cost.** A workspace whose only call before its first PUT was denied is now named, where the earlier fix restored it. The test of that case was changed to say so. A mark that no gap can imitate would restore both.
+
+**Tests.** `RestoreSignUpsTest.aSecondVersionAloneMayFollowADeniedCallOrAnUnloggedPut`.
