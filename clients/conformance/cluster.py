@@ -46,10 +46,20 @@ class Cluster:
         )
 
     def start_empty(self) -> None:
-        """Replaces the cluster with a new one, at the same addresses."""
+        """Replaces the cluster with nodes that wait for a restore, at the same addresses."""
         self.stop()
-        shutil.rmtree(self._folder / "data")
-        self._start()
+        for node in self.nodes:
+            shutil.rmtree(self._folder / node["data"])
+            node["command"] = [it for it in node["command"] if not it.startswith("--founders")]
+            self._restart(node)
+        eventually(lambda: all(map(_listens, self.nodes)))
+
+    def _restart(self, node: Any) -> None:
+        with open(self._folder / node["log"], "a") as log:
+            self._restarted.append(
+                subprocess.Popen(node["command"], cwd=self._folder, stdout=log, stderr=log)
+            )
+        node["pid"] = self._restarted[-1].pid
 
     def command(self, *arguments: str | Path) -> None:
         access = ["--url", self.nodes[0]["http"], "--ca", self.ca]
@@ -108,11 +118,7 @@ class Cluster:
         finally:
             eventually(lambda: not any(map(_listens, nodes)))
             for node in nodes:
-                with open(self._folder / node["log"], "a") as log:
-                    self._restarted.append(
-                        subprocess.Popen(node["command"], cwd=self._folder, stdout=log, stderr=log)
-                    )
-                node["pid"] = self._restarted[-1].pid
+                self._restart(node)
             eventually(self._is_available)
 
     def _is_available(self) -> bool:
