@@ -274,7 +274,7 @@ class ReportTest {
     rig.skipTo(rig.millis() + 1_000);
     assertThat(rig.ask(Decide.release(SHOP, key)).status()).isEqualTo(Status.RELEASED);
     rig.ranges.getLast().changeLeader(true);
-    assertThat(rig.ask(report(50)).status()).isEqualTo(Status.CONFLICT);
+    assertThat(((Answer.Conflict) rig.ask(report(50))).hold()).isEqualTo(HoldState.RELEASED);
     assertThat(rig.ask(Decide.release(SHOP, key)).status()).isEqualTo(Status.RELEASED);
     assertThat(lookUp().hold().state()).isEqualTo(HoldState.EXPIRED);
     assertUsage(0, 0, 0);

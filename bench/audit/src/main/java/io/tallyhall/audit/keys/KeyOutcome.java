@@ -117,8 +117,17 @@ public final class KeyOutcome {
     return false;
   }
 
-  /** With reports, {@code committed} also answers for a hold that had expired. */
+  /**
+   * With reports, {@code committed} also answers for a hold that had expired. So does a conflict
+   * with a release, which {@link ReportRules} judges.
+   */
   @Nullable HoldState endingShownBy(Exchange attempt) {
+    if (triedAReport
+        && ReportRules.judges(attempt)
+        && Revealed.ending(attempt) == HoldState.RELEASED
+        && attempts.stream().anyMatch(it -> Revealed.ending(it) == HoldState.EXPIRED)) {
+      return HoldState.EXPIRED;
+    }
     return triedAReport
             && attempt.op() != Op.RECORD
             && attempt.answer() instanceof Answer.Committed it
