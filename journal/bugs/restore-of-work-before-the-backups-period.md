@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** Seed 20 in `SimulateCommandTest` showed it at that commit. It has no directed test.
+**Tests.** `RestoreSubjectsTest.aCommitIsBilledToItsHoldsPeriodThoughThatEndedBeforeTheBackup`.
