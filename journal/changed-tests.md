@@ -549,3 +549,22 @@ These copies have not been checked by a second model. Each keeps its trigger and
 | The reviews' Java tests | Their rig sends pulses. The late handover is a succession, whose taker proposes only if it serves. A clean stop became a kill that leaves its boot note |
 
 The planted bug `soft-hold-ends-unheard` now runs all of `ReplacedSoftLimitTest`. The one case that it named did not catch it.
+
+## On the way to 0.7.0
+
+Models that had not made these changes read them, and gave these verdicts.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ReportTest`, `PlainModel`, the audit's rules for releases and growth | They no longer accept a guess, or a release beside a bill | As strict, or stricter |
+| The upgrade's history check | It starts from 0.6.0, and has no allowance for older rules | Stricter, but a rolling upgrade from 0.5.0 is no longer tested |
+| The range tests' `Rig` | It runs format 7 | Format 6 has lost that coverage |
+| `ReplacedSoftLimitTest` | It expected a plain grant to be lost | As strict |
+| The clients' lists of refusals after doubt | They became one table | As strict |
+| `DiskLoss`, `BorrowedBugsTest` | Half of the lost disks are one lane's folder. One borrowed bug runs without marks of loss, to keep its trigger | As strict |
+| `HarmlessVouches` | After any `vouch`, simulated callers take a mark's `too_old` for `busy`, and resend with a later time | **Looser.** It hides a mark on the wrong range, and the known issue of a harmless `vouch` |
+| The simulation's `Restoration` | It accepts that a cluster with early callers refuses a restore | **Looser.** It does not check that a caller was answered |
+| `RestoredCustomersTest` | This new test leaves out customers with no logged line, periods before the first logged work, and empty rows | **Looser** than its first version |
+| Three gateway scripts | Two give their records an amount. One stalls for 10 s and not 4 | The last one's control no longer does anything |
+
+The three looser ones have yet to be made strict.

@@ -131,8 +131,9 @@ class Cluster:
         for process in self._restarted:
             process.kill()
             process.wait()
-        self._dev.terminate()
-        self._dev.communicate()
+        if self._dev.returncode is None:
+            self._dev.terminate()
+            self._dev.communicate()
 
 
 def _listens(node: Any) -> bool:
