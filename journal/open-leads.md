@@ -13,6 +13,7 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 - A trial's folder may pass for a real one if the trial ran on 0.5.0, or if a merged range has forgotten its signatures. ([story](bugs/trial-folder-after-a-merge.md))
 - Beside a trial that replaced disks, `status` may advise putting back the wrong disk. ([story](bugs/salvage-takes-trial-that-replaced-disks.md))
 - A pair that goes back to 0.5.0 and grows there has no guard against its old disks. ([story](single-or-replicated.md))
+- After a reboot, `init --existing` may accept an old folder whose seeds name only one peer.
 - A virtual machine that is reverted with its memory goes on from old state. The page of promises omits that, and the trial folders, where it says where they end.
 
 ### Bills
@@ -26,6 +27,7 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 - Late reports that meet over a thousand new limits may cost a subject with a full row some of its counters.
 - A subject's key that was refused as `busy` may give `mismatch` to another subject, though nothing was decided.
 - Two PUTs under one key replay if they differ only in whether a default is spelt out.
+- Until an upgrade from 0.6.0 has ended, a late report may still bill an expired hold that was released.
 - The replayed answer to a plan's PUT shows defaults for the omitted fields if the plan has changed since.
 
 ### Restores
@@ -41,6 +43,7 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 - A keyed change of a workspace that changed nothing may lose its key.
 - A logged take-back within five minutes of an earlier restore may be made again.
 - Two overrides that raced are ordered by the log's clock, and nothing is named.
+- With a backup of 0.6.0, a PUT from after the upgrade may lose the options that it left out.
 - A salvage with a lost home once asked for a backup from after a purge, where nothing had been purged.
 - Damage in a backup can stay unseen for a day. ([story](direct-restore.md))
 
@@ -65,6 +68,7 @@ A seed repeats its run only on the build that found it.
 - `status` may count too few unavailable ranges with relays, or beyond 64 idle ranges. Among 750 nodes, a third of its reads were stale. ([story](control-plane-under-load.md))
 - Reads of past usage delayed other workspaces by 2.1 s on a crowded machine. ([story](bugs/past-usage-reads-freeze-node.md))
 - A frozen node left up to 11 calls unanswered. ([story](frozen-nodes.md))
+- One stalled workspace's gateway records may fill a node's memory for them, and delay those of others.
 
 ## Memory
 
@@ -107,7 +111,7 @@ Each may have a fix that nobody has tried.
 - A request that waits in vain for budget should be `busy`, but is `unknown` if its claim has no verdict in 500 ms.
 - A purged workspace is forgotten wholly, but split ranges keep its name and its limits' names.
 - No setting can found a second cluster, but `--founders` does so on loopback or with `--testing`.
-- Logs hold no keys and only hashes are stored, but a grant's key is logged and an open hold's is listed.
+- Logs hold no keys and only hashes are stored, but the keys of grants and of abandoned gateway calls are logged, and an open hold's is listed.
 
 ## Gaps in the tests
 
@@ -118,4 +122,7 @@ Each may have a fix that nobody has tried.
 - `HotLeaderTest` runs three seeds that pass, where 5 of 40 fail. Other seeds for `SpreadTest` fail one time in seven. ([story](closed-files.md))
 - `RestoreDifferentialTest` lets a restore with whole logs name limits as undetermined, and `LineItemCheck` excuses a hold's row that comes behind `complete_through`. ([story](changed-tests.md))
 - Seven simulated splits in ten are taken back within 4 s, and `StatusCheck` misses a node whose only lane with the time has no ranges.
+- After a `vouch`, simulated callers resend a `too_old` key with a later date, so the simulation cannot see one that is refused wrongly.
+- `RestoredCustomersTest` skips customers with no logged line, periods before the first logged work, and empty rows.
+- No test upgrades a running cluster from 0.5.0.
 - The escrow model knows no reports, and no model has a crash with five voters or during a swap.

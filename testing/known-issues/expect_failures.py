@@ -22,8 +22,10 @@ QUICK = ["old-folders-of-moved-cluster"]
 # These do not show in every run.
 RACES = {
     "missed-merge-and-split-beside-dead-node",
+    "restored-split-window-counts-holds-twice",
     "slow-peer-election",
     "starved-follower-stalls-range",
+    "vouch-drops-records-that-waited-on-disk",
 }
 
 

@@ -1,4 +1,4 @@
-"""Runs a caller's program with one of the checkout's three clients."""
+"""Runs a caller's program with the checkout's Python client."""
 
 import os
 import socket
@@ -8,7 +8,7 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
-from harness import PORT, SCRATCH, SPARE_PORT, URL, program, require, spawn, usage
+from harness import PORT, SCRATCH, SPARE_PORT, URL, require, spawn
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -23,49 +23,11 @@ def python():
     require(False, "no Python has httpx; name one in PYTHON")
 
 
-def typescript():
-    index = Path("clients/typescript/dist/index.js").absolute()
-    sources = Path("clients/typescript/src").rglob("*.ts")
-    if not index.exists() or index.stat().st_mtime < max(s.stat().st_mtime for s in sources):
-        subprocess.run(
-            "npm ci && npm run build", shell=True, cwd="clients/typescript", capture_output=True
-        )
-    require(index.exists(), "the TypeScript client was not built")
-    return index
-
-
-def class_path():
-    def find():
-        return sorted(
-            Path("clients/java/target").absolute().glob("tallyhall-client*.jar"),
-            key=os.path.getsize,
-        )
-
-    newest = max(s.stat().st_mtime for s in Path("clients/java/src/main").rglob("*.java"))
-    if not find() or find()[-1].stat().st_mtime < newest:
-        subprocess.run(
-            ["mvn", "-B", "-q", "-pl", "clients/java", "-am", "-Dmaven.test.skip", "package"],
-            capture_output=True,
-        )
-    require(find(), "the Java client was not built")
-    return os.pathsep.join([str(find()[-1]), str(Path("api/target/classes").absolute())])
-
-
-def start(language, source, *words, **options):
+def start(source, *words, **options):
     """The program finds the node in $URL or $SEED. Its input and output are pipes."""
     folder = SCRATCH / os.urandom(4).hex()
     folder.mkdir()
-    if language == "python":
-        file, command = folder / "main.py", [python(), "-u"]
-    elif language == "typescript":
-        file, command = folder / "main.mjs", [program("node", "nodejs")]
-        source = source.replace('from "tallyhall"', f'from "{typescript().as_uri()}"')
-    else:
-        java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
-        file, command = (
-            folder / "Main.java",
-            [java, "-Xmx300m", "-XX:TieredStopAtLevel=1", "-cp", class_path()],
-        )
+    file, command = folder / "main.py", [python(), "-u"]
     file.write_text(source)
     environment = {
         name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")
@@ -77,11 +39,6 @@ def start(language, source, *words, **options):
     }
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
     return spawn([*command, file, *map(str, words)], env=environment, **pipes, **options)
-
-
-def billed(workspace, name="t", node=0):
-    figures = usage(workspace, name, node)
-    return figures["used"] + figures["overage"]
 
 
 class Link:

@@ -27,7 +27,7 @@ def delay_first_report(data):
 
 Nodes().start_all()
 put("acme", 1_000)
-expiry = start("python", CALLER, env={"URL": Link(delay_first_report).url}).stdout.readline()
+expiry = start(CALLER, env={"URL": Link(delay_first_report).url}).stdout.readline()
 require(expiry, "the report was not answered")
 time.sleep(float(expiry) + 2 - time.time())
 held, status = usage("acme")["held"], charge("acme", "next", 900)["status"]
