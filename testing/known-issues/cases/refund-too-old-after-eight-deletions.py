@@ -1,6 +1,6 @@
 """A key can be refunded while it is remembered, unless one of its limits "has since been deleted about 256 times".
 
-api/http.md, docs/refunds.md, C10. Beside a monthly limit that never changes, an operator puts a daily brake on the
+See api/http.md and docs/refunds.md. Beside a monthly limit that never changes, an operator puts a daily brake on the
 same meter and deletes it again, eight times. A charge was made after the first deletion. Its refund must be made.
 One node, no fault. CONTROL=1 deletes the brake seven times.
 """
