@@ -565,6 +565,9 @@ Models that had not made these changes read them, and gave these verdicts.
 | `HarmlessVouches` | After any `vouch`, simulated callers take a mark's `too_old` for `busy`, and resend with a later time | **Looser.** It hides a mark on the wrong range, and the known issue of a harmless `vouch` |
 | The simulation's `Restoration` | It accepts that a cluster with early callers refuses a restore | **Looser.** It does not check that a caller was answered |
 | `RestoredCustomersTest` | This new test leaves out customers with no logged line, periods before the first logged work, and empty rows | **Looser** than its first version |
+| `RestoreSignUpsTest` | A denied first call now expects a refusal, where it expected an exact restore | **Looser.** It asserts a known issue |
+| The audit's `KeyOutcome` | A report's conflict may say `released` of a hold that reads `expired` | Slightly looser, as the new answer needs. No bill gets through |
+| The clients' `start_empty` | It starts nodes that wait for a restore | As strict |
 | Three gateway scripts | Two give their records an amount. One stalls for 10 s and not 4 | The last one's control no longer does anything |
 
-The three looser ones have yet to be made strict.
+Those marked in bold have yet to be made strict.
