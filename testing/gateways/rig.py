@@ -58,6 +58,12 @@ def until(condition: Callable[[], object]) -> None:
         time.sleep(0.05)
 
 
+def has_exited(pid: int) -> bool:
+    state = subprocess.getoutput(f"ps -o stat= -p {pid}").strip()
+    # A zombie marked with "l" still has threads.
+    return not state or (state.startswith("Z") and "l" not in state)
+
+
 @contextmanager
 def running(*command: str | Path) -> Iterator[subprocess.Popen[str]]:
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
@@ -146,6 +152,8 @@ class Cluster:
             yield
         finally:
             until(lambda: log.read_text().count("Stopped") > stops)
+            # It keeps its ports and its folder's lock until it has exited.
+            until(lambda: has_exited(self.pids[0]))
             with log.open("a") as lines:
                 node = subprocess.Popen(self.nodes[0]["command"], stdout=lines, stderr=lines)
             self.restarted.enter_context(node)
