@@ -14,3 +14,14 @@ The ranges overlap, so these runs show no cost. All six audits were clean. No fi
 
 Six drills ran once, shortly before that commit, on twelve cores of a crowded machine. `failover`, `roll` and `directory` passed.
 `split`, `hot` and `grow` had clean audits, but ended incomplete, because a late step was skipped. They must be repeated on a quiet machine. `disks` and `idle` were not run.
+
+## At `56ca2949`
+
+The method is the same, and all twelve audits were clean.
+
+| Figure | 0.6.0 | `56ca2949` |
+|---|--:|--:|
+| `retry-storm`: CPU for a decision, in microseconds | 91.6 (79.8 to 92.3) | 84.7 (84.5 to 86.2) |
+| `retry-storm`: the p99 of the hot workspace's worst second, in ms | 4,129 (3,801 to 4,325) | 4,424 (4,080 to 4,653) |
+| `last-drop`: CPU for a decision, in microseconds | 116.3 (115.8 to 132.7) | 124.9 (115.4 to 127.9) |
+| `last-drop`: the p99 of the hot workspace's worst second, in ms | 51.7 (43.0 to 53.2) | 37.9 (27.9 to 64.5) |

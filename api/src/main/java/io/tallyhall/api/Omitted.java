@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields that a PUT has left out, and that so keep their values.
@@ -59,6 +60,16 @@ public record Omitted(int bits) {
       filled = kept.has(field) ? copyIfItFits(field, earlier, filled) : filled;
     }
     return filled;
+  }
+
+  /** The field, if any, that says what the limit counts and that {@link #fill} cannot keep. */
+  @Nullable Field displacedBy(LimitSpec given, LimitSpec earlier) {
+    LimitSpec filled = fill(given, earlier);
+    if (has(Field.PER) && filled.per() != earlier.per()) {
+      return Field.PER;
+    }
+    boolean keepsSliding = has(Field.SLIDING) && given.period() == earlier.period();
+    return keepsSliding && filled.sliding() != earlier.sliding() ? Field.SLIDING : null;
   }
 
   private static LimitSpec copyIfItFits(Field field, LimitSpec from, LimitSpec to) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Puts, deletes or applies a plan; answered by its {@link PlanView}. */
 public record PlanChange(String plan, Action action, ChangeTerms terms)
@@ -72,6 +73,19 @@ public record PlanChange(String plan, Action action, ChangeTerms terms)
       return new Put(
           new Plan(content.name(), limits, itemise, content.version()),
           omitted.has(Field.DEFAULT) ? wasDefault : isDefault);
+    }
+
+    /** Null unless something that it gives rules out a value that it must keep. */
+    public @Nullable String refusalAfter(Plan earlier) {
+      for (PlanLimit limit : content.limits()) {
+        PlanLimit old = earlier.limit(limit.name());
+        Field field = old == null ? null : omittedOf(limit).displacedBy(limit.spec(), old.spec());
+        if (field != null) {
+          return "limits: %s keeps its \"%s\", which rules out an option that is given; give \"%s\" too if you mean to change it"
+              .formatted(limit.name(), field, field);
+        }
+      }
+      return null;
     }
 
     private Omitted omittedOf(PlanLimit limit) {

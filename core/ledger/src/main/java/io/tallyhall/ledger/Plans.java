@@ -82,8 +82,7 @@ public final class Plans implements LedgerPart<Plans> {
       return conflict;
     }
     return switch (change.action()) {
-      case PlanChange.Put put ->
-          put(stored == null ? put : put.filledFrom(stored.plan(), stored.isDefault()), stored);
+      case PlanChange.Put put -> stored == null ? put(put, null) : putOver(put, stored);
       case PlanChange.Verb.DELETE ->
           new PlanView(requireNonNull(byName.remove(change.plan())).plan(), false, false, 0)
               .with(List.of());
@@ -97,6 +96,13 @@ public final class Plans implements LedgerPart<Plans> {
                       0))
               .with(List.of());
     };
+  }
+
+  private Answer putOver(PlanChange.Put put, StoredPlan stored) {
+    String refusal = put.refusalAfter(stored.plan());
+    return refusal == null
+        ? put(put.filledFrom(stored.plan(), stored.isDefault()), stored)
+        : new Answer.Refused(Status.INVALID, refusal);
   }
 
   private Answer put(PlanChange.Put put, @Nullable StoredPlan stored) {

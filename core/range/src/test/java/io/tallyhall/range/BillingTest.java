@@ -70,6 +70,22 @@ class BillingTest {
   }
 
   @Test
+  void aLimitWithOnePeriodHasNoRowFromBeforeItWasPut() {
+    rig.pass(5_000);
+    rig.ask(new Request.PutLimit(SHOP, "window", PER_MINUTE.withSliding(true), 10, null, 0));
+    var lifetime = LimitSpec.of("tokens", PeriodKind.LIFETIME);
+    rig.ask(new Request.PutLimit(SHOP, "trial", lifetime, 10, null, 0));
+    rig.pass(10_000);
+
+    assertThat(rows(Rig.START_MS + 4_000))
+        .extracting(LimitUsage::name)
+        .containsExactly("rate", "tokens");
+    assertThat(rows(Rig.START_MS + 14_000))
+        .extracting(LimitUsage::name)
+        .containsExactly("rate", "tokens", "trial", "window");
+  }
+
+  @Test
   void noRecordNamesALimitInALogOfFormat2() {
     Rig old = new Rig(2);
     old.put("tokens", 10);

@@ -10,12 +10,15 @@ import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.Field;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Omitted;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.PlanView;
+import io.tallyhall.api.ReadPlans;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceEdit;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -92,6 +95,21 @@ class OmittedFieldsTest {
     assertThat(bare.isDefault()).isFalse();
     assertThat(bare.plan())
         .isEqualTo(Plan.of("pro", PlansTest.monthly("tokens", 200)).withVersion(3));
+  }
+
+  @Test
+  void aPlansOptionIsRefusedIfItWouldChangeWhatTheLimitCounts() {
+    LimitSpec daily = LimitSpec.of("tokens", PeriodKind.DAY);
+    for (LimitSpec kept : List.of(daily.withPer(Per.SUBJECT), daily.withSliding(true))) {
+      Plan plan = Plan.of("pro", new PlanLimit("tokens", kept, 100));
+      Answer before = rig.ask(PlanChange.put(plan, false, 0));
+      Plan alerting = Plan.of("pro", new PlanLimit("tokens", daily.withAlertAt(80), 100));
+      var put = PlanChange.Put.ofWhatIsUsed(alerting, false);
+
+      assertThat(rig.ask(new PlanChange("pro", put, ChangeTerms.of(0))).status())
+          .isEqualTo(Status.INVALID);
+      assertThat(rig.ask(new ReadPlans("pro"))).isEqualTo(before);
+    }
   }
 
   @Test

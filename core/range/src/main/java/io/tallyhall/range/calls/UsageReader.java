@@ -50,6 +50,7 @@ final class UsageReader extends CensusWaiter {
     List<PeriodRef> refs = new ArrayList<>();
     for (Limit limit : limits(account)) {
       if (isReadable(account, limit, timeMs)
+          && !wasPutLater(limit)
           && (account.hasPeriod(limit.id(), instantMs) || isLiveAt(account, limit, instantMs))) {
         refs.add(new PeriodRef(limit.id(), instantMs));
       }
@@ -77,6 +78,11 @@ final class UsageReader extends CensusWaiter {
       }
     }
     return new Answer.Usage(usage);
+  }
+
+  /** The only period of a sliding or lifetime limit has no start, so it holds every instant. */
+  private boolean wasPutLater(Limit limit) {
+    return atMs != null && limit.spec().isEndless() && atMs < limit.createdAtMs();
   }
 
   /** If the zone is unknown here, opening the period refuses the call as busy. */

@@ -92,7 +92,7 @@ final class Catalog implements StoreCheck {
               ? RecordFile.load(environment, summary, folds.getOrDefault(summary.id(), 0))
               : Optional.empty();
       if (file.isPresent()) {
-        file.get().badBlocks.addAll(entry.badBlocks());
+        entry.badBlocks().forEach(block -> recall(new BadBlock(file.get(), block, false)));
         file.get().bornMs = environment.clock().monotonicMillis() - entry.ageMs();
         files.add(file.get());
         unnamed.remove(summary.id());
@@ -106,6 +106,16 @@ final class Catalog implements StoreCheck {
     unnamed.forEach(id -> rubbish.add(RecordFile.NAMES.of(id)));
     buried.forEach(number -> rubbish.add(Tombstones.NAMES.of(number)));
     live = live.replacing(Set.of(), files, mark + 1);
+  }
+
+  /** An operator may have put the right file back since the block was found to be bad. */
+  private void recall(BadBlock bad) {
+    if (losses.contains(bad.loss()) && bad.readAgain().isEmpty()) {
+      LOG.info("Block {} of {} is sound again", bad.block(), bad.file().name());
+      losses.remove(bad.loss());
+    } else {
+      bad.file().badBlocks.add(bad.block());
+    }
   }
 
   /** The index memory that the node's other lanes want. */
@@ -412,6 +422,13 @@ final class Catalog implements StoreCheck {
 
   boolean isSound(RecordFile file) {
     return file.badBlocks.isEmpty() && !unreadable.areIn(file);
+  }
+
+  /** Whether a merge of it would lose for good what a mended disk could still give back. */
+  boolean awaitsMending(RecordFile file) {
+    return unreadable.areIn(file)
+        || file.badBlocks.stream()
+            .anyMatch(block -> losses.contains(new BadBlock(file, block, false).loss()));
   }
 
   UnreadableBlocks unreadable() {

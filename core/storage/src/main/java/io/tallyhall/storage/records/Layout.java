@@ -104,7 +104,7 @@ final class Layout {
         new TreeMap<>(
             Comparator.comparingLong(Window::startMs).reversed().thenComparingInt(Window::level));
     for (RecordFile file : catalog.files()) {
-      if (catalog.unreadable().areIn(file)) {
+      if (catalog.awaitsMending(file)) {
         continue;
       }
       if (!busy.contains(file) && isWorthTrimming(file)) {

@@ -84,6 +84,12 @@ final class Merge {
     return memoryBytes;
   }
 
+  /** A copy of one file passes over damage, since it may be all that saves the rest. */
+  private boolean mustWaitFor(BadBlock bad) {
+    return (bad.readFailed() || inputs.size() > 1)
+        && !dispensable.contains(new BadBlock(bad.file(), bad.block(), true));
+  }
+
   Step step(int maxRecords) throws IOException {
     try {
       if (!begun) {
@@ -96,8 +102,8 @@ final class Merge {
       copy(maxRecords);
       List<BadBlock> skipped = List.copyOf(badBlocks);
       badBlocks.clear();
-      if (skipped.stream().anyMatch(bad -> bad.readFailed() && !dispensable.contains(bad))) {
-        // The error may pass, and the inputs may be the only copy.
+      if (skipped.stream().anyMatch(this::mustWaitFor)) {
+        // The disk may be mended, and the inputs may be the only copy.
         batch.abandon();
         return new Step(skipped, Optional.empty(), true);
       }

@@ -105,7 +105,7 @@ final class Merger {
   void plan() {
     TreeMap<Long, List<RecordFile>> windows = new TreeMap<>();
     for (RecordFile file : catalog.live().open) {
-      if (mayMerge(file) && !file.arriving) {
+      if (mayMerge(file) && !file.arriving && !catalog.awaitsMending(file)) {
         windows.computeIfAbsent(file.summary.windowMs(), _ -> new ArrayList<>()).add(file);
       }
     }

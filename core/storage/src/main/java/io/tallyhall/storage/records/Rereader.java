@@ -1,10 +1,7 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.api.Bounds;
-import io.tallyhall.api.Position;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Tries the {@link UnreadableBlocks} again, so that a loss ends with the error that caused it. */
@@ -32,7 +29,7 @@ final class Rereader {
     catalog.retain(files);
     workers.submit(
         Workers.Lane.READ,
-        () -> read(tried),
+        () -> tried.stream().flatMap(bad -> bad.readAgain().stream()).toList(),
         stillBad -> {
           reading = false;
           List<BadBlock> passed = tried.stream().filter(bad -> !stillBad.contains(bad)).toList();
@@ -45,14 +42,5 @@ final class Rereader {
           }
         },
         DiskFailures::stopUnlessFull);
-  }
-
-  private static List<BadBlock> read(List<BadBlock> blocks) {
-    List<BadBlock> stillBad = new ArrayList<>();
-    for (BadBlock bad : blocks) {
-      Position first = bad.file().index.first(bad.block());
-      new FileCursor(bad.file(), new Bounds(first, first), stillBad).next();
-    }
-    return stillBad;
   }
 }

@@ -7,11 +7,14 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.storage.DamagedException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordDamageTest {
   @Test
@@ -60,6 +63,37 @@ class RecordDamageTest {
     assertThat(events).containsExactly("damage");
     assertThat(node.find(records.firstKey())).isEqualTo(TestStore.UNAVAILABLE);
     assertThat(node.export(new Bounds(records.lastKey(), Position.MAX))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLossEndsOnceTheRightFileIsBack(boolean foundByAMerge) throws IOException {
+    TestStore node = new TestStore(1);
+    TreeMap<Position, String> records = node.putMany(20);
+    node.flush();
+    invertFirstByte(node);
+    if (!foundByAMerge) {
+      assertThatThrownBy(() -> node.export(Bounds.ALL)).isInstanceOf(DamagedException.class);
+    }
+    node.putMany(1_000);
+    node.flush();
+    node.restart();
+    assertThat(node.find(records.firstKey())).isEqualTo(TestStore.UNAVAILABLE);
+
+    invertFirstByte(node);
+    node.restart();
+
+    node.assertHolds(records);
+    assertThat(node.store.isDamaged(Bounds.ALL)).isFalse();
+  }
+
+  private static void invertFirstByte(TestStore node) throws IOException {
+    try (var file = node.machine.disk().open(RecordFile.NAMES.of(1))) {
+      ByteBuffer first = ByteBuffer.allocate(1);
+      file.read(0, first);
+      file.write(0, ByteBuffer.wrap(new byte[] {(byte) ~first.get(0)}));
+      file.sync();
+    }
   }
 
   @Test
