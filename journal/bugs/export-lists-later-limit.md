@@ -6,8 +6,8 @@
 
 **Cause.** A read leaves out periods that ended before the limit was put. A sliding, concurrent or lifetime limit has one period with no bounds, so it was listed for every instant.
 
-**Fix.** Such a limit has no row for an instant before it was first put.
+**Fix.** Such a limit has no empty row for an instant before it was first put. The first fix dropped rows with usage too, which would have hidden a lifetime limit from a program that reads at the start of a month. It also failed 10 of 15 simulated runs, since the audit required the row. The audit now lets it be missing only if the limit may not have been put by that instant.
 
 **Cost.** None.
 
-**Tests.** `BillingTest.aLimitWithOnePeriodHasNoRowFromBeforeItWasPut`.
+**Tests.** `BillingTest.aLimitWithOnePeriodHasNoEmptyRowFromBeforeItWasPut`.

@@ -70,7 +70,7 @@ class BillingTest {
   }
 
   @Test
-  void aLimitWithOnePeriodHasNoRowFromBeforeItWasPut() {
+  void aLimitWithOnePeriodHasNoEmptyRowFromBeforeItWasPut() {
     rig.pass(5_000);
     rig.ask(new Request.PutLimit(SHOP, "window", PER_MINUTE.withSliding(true), 10, null, 0));
     var lifetime = LimitSpec.of("tokens", PeriodKind.LIFETIME);

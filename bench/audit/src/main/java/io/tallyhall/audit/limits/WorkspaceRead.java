@@ -126,8 +126,11 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
     return atMs != null
         && workspace.named(name).stream()
             .filter(limit -> limit.changes().mayExist(read.start(), read.end()))
-            .filter(limit -> !limit.periodAt(atMs).isLifetime())
-            .anyMatch(limit -> mayBeAbsentIn(limit.periodAt(atMs), limit.changes(), settings));
+            .anyMatch(
+                limit ->
+                    limit.periodAt(atMs).isLifetime()
+                        ? !limit.changes().wasPutBy(settings.earliestAt(atMs))
+                        : mayBeAbsentIn(limit.periodAt(atMs), limit.changes(), settings));
   }
 
   private static boolean mayBeAbsentIn(

@@ -50,7 +50,6 @@ final class UsageReader extends CensusWaiter {
     List<PeriodRef> refs = new ArrayList<>();
     for (Limit limit : limits(account)) {
       if (isReadable(account, limit, timeMs)
-          && !wasPutLater(limit)
           && (account.hasPeriod(limit.id(), instantMs) || isLiveAt(account, limit, instantMs))) {
         refs.add(new PeriodRef(limit.id(), instantMs));
       }
@@ -73,7 +72,7 @@ final class UsageReader extends CensusWaiter {
       LimitUsage row =
           UsageRows.of(
               account, budget, total.sum(), census.closes(account, total), term.ledger().timeMs());
-      if (row != null) {
+      if (row != null && !isEmptyAndLater(account.limitSet().limit(budget.limit()), row)) {
         usage.add(row);
       }
     }
@@ -81,8 +80,11 @@ final class UsageReader extends CensusWaiter {
   }
 
   /** The only period of a sliding or lifetime limit has no start, so it holds every instant. */
-  private boolean wasPutLater(Limit limit) {
-    return atMs != null && limit.spec().isEndless() && atMs < limit.createdAtMs();
+  private boolean isEmptyAndLater(Limit limit, LimitUsage row) {
+    return atMs != null
+        && limit.spec().isEndless()
+        && atMs < limit.createdAtMs()
+        && row.used() + row.held() + row.overage() + row.refunded() == 0;
   }
 
   /** If the zone is unknown here, opening the period refuses the call as busy. */
