@@ -359,8 +359,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
   void pass(long millis) {
     for (long left = millis; left > 0; left -= 10) {
-      elapsedMs += Math.min(left, 10);
-      timers.runDue();
+      tick(Math.min(left, 10));
       settle();
     }
   }
@@ -368,10 +367,15 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   /** Time passes even while ranges keep asking each other, as it does on real links. */
   void passWithoutRest(long millis) {
     for (long left = millis; left > 0; left--) {
-      elapsedMs++;
-      timers.runDue();
+      tick(1);
       step();
     }
+  }
+
+  /** Runs the timers that come due, and takes no step. */
+  void tick(long millis) {
+    elapsedMs += millis;
+    timers.runDue();
   }
 
   /** Moves the time of day without running a timer. */

@@ -1,0 +1,148 @@
+package io.tallyhall.range.reference;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A workspace's limits, and what PUTs, plans, anchors and deletions do to them. */
+final class Limits {
+  final Map<String, Purse> purses = new TreeMap<>();
+  private final Map<String, Subject> subjects = new TreeMap<>();
+
+  /** In the order in which they were last put. */
+  private final List<Limit> all = new ArrayList<>();
+
+  private List<Terms> plan = List.of();
+  private @Nullable Long anchorMs;
+  boolean isDeleted;
+
+  Limits() {
+    Histories.SUBJECTS.forEach(name -> subjects.put(name, new Subject()));
+  }
+
+  List<Limit> live() {
+    return all.stream().filter(limit -> limit.isLive).toList();
+  }
+
+  @Nullable Limit named(String name) {
+    return latest(limit -> limit.isLive && limit.terms.name().equals(name));
+  }
+
+  Purse purse(String name) {
+    return purses.computeIfAbsent(name, _ -> new Purse());
+  }
+
+  /** Where new work counts. */
+  List<Tally> tallies(@Nullable String subject, long nowMs) {
+    return live().stream()
+        .map(
+            limit ->
+                limit.terms.perSubject()
+                    ? requireNonNull(subjects.get(subject)).tally(limit, nowMs)
+                    : purse(limit.terms.name()).openSpan())
+        .toList();
+  }
+
+  String put(Terms terms, boolean replace, long nowMs) {
+    Limit old = named(terms.name());
+    Limit wanted = new Limit(terms, anchorMs);
+    if (old != null && !old.isSameAs(wanted) && !replace) {
+      return "conflict";
+    }
+    enter(terms, old == null, nowMs);
+    return "ok";
+  }
+
+  String delete(String name) {
+    Limit limit = named(name);
+    if (limit == null) {
+      return "not_found";
+    }
+    limit.isLive = false;
+    subjects.values().forEach(subject -> subject.override(name, null));
+    return "ok";
+  }
+
+  String deleteAll() {
+    if (isDeleted) {
+      return "not_found";
+    }
+    isDeleted = true;
+    live().forEach(limit -> delete(limit.terms.name()));
+    purses.values().forEach(Purse::takeBackAllCredit);
+    plan = List.of();
+    return "ok";
+  }
+
+  String override(Step.Resize resize, long nowMs) {
+    Limit limit = named(resize.name());
+    Subject subject = requireNonNull(subjects.get(resize.subject()));
+    if (limit == null || (resize.size() == null && !subject.hasOverride(resize.name()))) {
+      return "not_found";
+    }
+    subject.override(resize.name(), resize.size());
+    subject.enter(limit, null, nowMs);
+    return "ok";
+  }
+
+  void change(Step.Change change, long nowMs) {
+    Map<String, Terms> wanted = new TreeMap<>();
+    live().forEach(limit -> wanted.put(limit.terms.name(), limit.terms));
+    if (change.plan() != null) {
+      plan.forEach(terms -> wanted.remove(terms.name()));
+      plan = change.plan();
+      plan.forEach(terms -> wanted.put(terms.name(), terms));
+    }
+    if (change.anchorMs() != null) {
+      anchorMs = change.anchorMs();
+    }
+    live().stream()
+        .map(limit -> limit.terms.name())
+        .filter(name -> !wanted.containsKey(name))
+        .forEach(this::delete);
+    wanted.values().forEach(terms -> enter(terms, true, nowMs));
+  }
+
+  Figures read(long nowMs) {
+    Figures figures = new Figures();
+    purses.forEach((name, purse) -> purse.read(name, figures));
+    for (Limit limit : live()) {
+      if (limit.terms.perSubject()) {
+        subjects.forEach((name, subject) -> subject.read(name, limit, nowMs, figures));
+      }
+    }
+    return figures;
+  }
+
+  private void enter(Terms terms, boolean goesOn, long nowMs) {
+    Limit fresh = new Limit(terms, anchorMs);
+    Limit limit = all.stream().filter(fresh::isSameAs).findAny().orElse(fresh);
+    Limit predecessor = goesOn ? latest(other -> other.terms.countsLike(terms)) : null;
+    Limit old = named(terms.name());
+    if (old != null && !old.equals(limit)) {
+      if (!old.equals(predecessor)) {
+        delete(terms.name());
+      }
+      old.isLive = false;
+    }
+    all.remove(limit);
+    all.add(limit);
+    limit.terms = terms;
+    limit.isLive = true;
+    isDeleted = false;
+    if (terms.perSubject()) {
+      subjects.values().forEach(subject -> subject.enter(limit, predecessor, nowMs));
+    } else {
+      purse(terms.name()).enter(limit, predecessor, nowMs);
+    }
+  }
+
+  private @Nullable Limit latest(Predicate<Limit> test) {
+    return all.reversed().stream().filter(test).findFirst().orElse(null);
+  }
+}

@@ -1,0 +1,56 @@
+package io.tallyhall.range.reference;
+
+import java.util.Comparator;
+
+/** Something that pays for work. */
+class Source {
+  /** In the order in which they pay. */
+  enum Kind {
+    SIZE,
+    /** What a refund gave back of expired credit. */
+    REFUNDED,
+    PLAIN_GRANT,
+    CREDIT
+  }
+
+  static final Comparator<Source> PAYING_ORDER =
+      Comparator.<Source, Kind>comparing(source -> source.kind)
+          .thenComparingLong(source -> source.expiresAtMs)
+          .thenComparingInt(source -> source.firstSpan);
+
+  final Kind kind;
+  final String key;
+  final long expiresAtMs;
+
+  /** The number of the first span that could use it. */
+  final int firstSpan;
+
+  /** What is neither spent nor pledged. A cut can take a size's below 0. */
+  long free;
+
+  boolean isExpired;
+  boolean isTakenBack;
+
+  Source(Kind kind, String key, long expiresAtMs, int firstSpan) {
+    this.kind = kind;
+    this.key = key;
+    this.expiresAtMs = expiresAtMs;
+    this.firstSpan = firstSpan;
+  }
+
+  boolean isLive() {
+    return !isExpired && !isTakenBack;
+  }
+
+  long spare() {
+    return isLive() ? Math.max(0, free) : 0;
+  }
+
+  void take(long amount) {
+    free -= amount;
+  }
+
+  boolean paysBefore(Source other) {
+    return PAYING_ORDER.compare(this, other) < 0;
+  }
+}

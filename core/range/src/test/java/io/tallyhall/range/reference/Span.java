@@ -1,0 +1,148 @@
+package io.tallyhall.range.reference;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The keys that came between two changes of a purse, and what each source pays for them. */
+final class Span implements Tally {
+  final Period period;
+  final int number;
+  final Map<Job, Long> holds = new HashMap<>();
+  final Map<Source, Long> parts = new LinkedHashMap<>();
+  private final Purse purse;
+
+  /** Less what was refunded within the period. */
+  private long work;
+
+  Span(Purse purse, Period period, int number) {
+    this.purse = purse;
+    this.period = period;
+    this.number = number;
+  }
+
+  @Override
+  public Limit limit() {
+    return period.limit;
+  }
+
+  @Override
+  public long room() {
+    return period.room();
+  }
+
+  @Override
+  public void hold(Job job, long more) {
+    holds.merge(job, more, Long::sum);
+    purse.balance();
+  }
+
+  @Override
+  public void bill(Job job, long amount) {
+    long unused = holds.getOrDefault(job, 0L) - amount;
+    holds.remove(job);
+    work += amount;
+    period.billed += amount;
+    Map<Source, Long> freed = shed(limit().terms.soft() ? -debt() : unused, lastSourceFirst());
+    period.repay();
+    period.relieveBySize();
+    freed.keySet().stream()
+        .filter(source -> source.kind != Source.Kind.SIZE)
+        .sorted(Source.PAYING_ORDER)
+        .forEach(grant -> period.relieve(grant, freed.get(grant), number + 1));
+    purse.balance();
+  }
+
+  @Override
+  public void refund(long amount, long nowMs) {
+    purse.periodOf(period.limit, nowMs).refunded += amount;
+    if (period.hasEnded) {
+      return;
+    }
+    work -= amount;
+    List<Source> order = lastSourceFirst();
+    order.sort(Comparator.comparing(source -> source.isTakenBack));
+    shed(-debt(), order)
+        .forEach(
+            (source, freed) -> {
+              if (source.isExpired && !source.isTakenBack) {
+                period.giveBack(period.refundedRoom, freed);
+                purse.keepFree(period.refundedRoom);
+              } else if (source.isLive() && source.kind != Source.Kind.SIZE) {
+                purse.keepFree(source);
+              }
+            });
+    purse.balance();
+  }
+
+  long held() {
+    return sum(holds);
+  }
+
+  /** The work and holds that nothing pays for. */
+  long debt() {
+    return work + held() - sum(parts);
+  }
+
+  /** A hard limit's holds are paid before its work, and a soft limit's after it. */
+  long overage() {
+    return limit().terms.soft() ? Math.max(0, debt() - held()) : debt();
+  }
+
+  long part(Source source) {
+    return parts.getOrDefault(source, 0L);
+  }
+
+  /** Work has the first sources, and holds the last. */
+  long pledged(Source source) {
+    long pledges = held() - (debt() - overage());
+    for (Source other : parts.keySet()) {
+      pledges -= source.paysBefore(other) ? part(other) : 0;
+    }
+    return Math.clamp(pledges, 0, part(source));
+  }
+
+  /** Takes as much of that amount as the source has for this period. */
+  long draw(Source source, long wanted) {
+    long amount = period.take(source, wanted);
+    if (amount > 0) {
+      parts.merge(source, amount, Long::sum);
+    }
+    return amount;
+  }
+
+  void giveBack(Source source, long amount) {
+    parts.put(source, part(source) - amount);
+    parts.remove(source, 0L);
+    period.giveBack(source, amount);
+  }
+
+  List<Source> lastSourceFirst() {
+    List<Source> sources = new ArrayList<>(parts.keySet());
+    sources.sort(Source.PAYING_ORDER.reversed());
+    return sources;
+  }
+
+  private Map<Source, Long> shed(long surplus, List<Source> order) {
+    Map<Source, Long> freed = new LinkedHashMap<>();
+    for (Source source : order) {
+      long amount = Math.min(surplus - sum(freed), part(source));
+      if (amount > 0) {
+        giveBack(source, amount);
+        freed.put(source, amount);
+      }
+    }
+    return freed;
+  }
+
+  private static long sum(Map<?, Long> amounts) {
+    long sum = 0;
+    for (long amount : amounts.values()) {
+      sum += amount;
+    }
+    return sum;
+  }
+}

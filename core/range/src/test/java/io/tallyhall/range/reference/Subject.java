@@ -1,0 +1,136 @@
+package io.tallyhall.range.reference;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One subject's counters. They take no grants, so each is a few numbers. */
+final class Subject {
+  private final List<Counter> counters = new ArrayList<>();
+  private final Map<String, Long> overrides = new HashMap<>();
+
+  private static final class Counter implements Tally {
+    final Map<Job, Long> holds = new HashMap<>();
+    final Subject subject;
+    final Limit limit;
+    final long endMs;
+    @Nullable Counter successor;
+    long size;
+    long used;
+    long overage;
+    long refunded;
+    long roomBack;
+
+    Counter(Subject subject, Limit limit, long endMs) {
+      this.subject = subject;
+      this.limit = limit;
+      this.endMs = endMs;
+      size = subject.sizeOf(limit);
+    }
+
+    @Override
+    public Limit limit() {
+      return limit;
+    }
+
+    @Override
+    public long room() {
+      return Math.max(0, size + roomBack - used - overage - held());
+    }
+
+    @Override
+    public void hold(Job job, long more) {
+      holds.merge(job, more, Long::sum);
+    }
+
+    @Override
+    public void bill(Job job, long work) {
+      long covered = limit.terms.soft() ? 0 : Math.min(work, holds.getOrDefault(job, 0L));
+      holds.remove(job);
+      used += covered;
+      overage += work - covered;
+      repay();
+    }
+
+    @Override
+    public void refund(long amount, long nowMs) {
+      subject.counter(limit, nowMs).refunded += amount;
+      if (nowMs < endMs) {
+        roomBack += amount;
+        repay();
+      }
+    }
+
+    void foldInto(Counter other) {
+      successor = other;
+      other.holds.putAll(holds);
+      other.used += used;
+      other.overage += overage;
+      other.refunded += refunded;
+      other.roomBack += roomBack;
+    }
+
+    @Override
+    public Tally latest() {
+      return successor == null ? this : successor.latest();
+    }
+
+    void repay() {
+      long free = size + roomBack - used - (limit.terms.soft() ? 0 : held());
+      long repaid = Math.clamp(free, 0, overage);
+      used += repaid;
+      overage -= repaid;
+    }
+
+    long held() {
+      return holds.values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
+
+  Tally tally(Limit limit, long nowMs) {
+    return counter(limit, nowMs);
+  }
+
+  /** The predecessor's counter becomes this limit's, with its holds. */
+  void enter(Limit limit, @Nullable Limit predecessor, long nowMs) {
+    Counter counter = counter(limit, nowMs);
+    if (predecessor != null && !predecessor.equals(limit)) {
+      Counter former = counter(predecessor, nowMs);
+      counters.remove(former);
+      former.foldInto(counter);
+    }
+    counter.size = sizeOf(limit);
+    counter.repay();
+  }
+
+  void override(String name, @Nullable Long size) {
+    overrides.compute(name, (_, _) -> size);
+  }
+
+  boolean hasOverride(String name) {
+    return overrides.containsKey(name);
+  }
+
+  void read(String owner, Limit limit, long nowMs, Figures figures) {
+    Counter it = counter(limit, nowMs);
+    figures.bill(limit.row(owner, it.endMs), it.used, it.overage, it.refunded, it.held(), false);
+    figures.remaining(owner, it.room());
+  }
+
+  private long sizeOf(Limit limit) {
+    return overrides.getOrDefault(limit.terms.name(), limit.terms.size());
+  }
+
+  private Counter counter(Limit limit, long nowMs) {
+    long endMs = limit.endOfPeriod(nowMs);
+    for (Counter counter : counters) {
+      if (counter.limit.equals(limit) && counter.endMs == endMs) {
+        return counter;
+      }
+    }
+    counters.add(new Counter(this, limit, endMs));
+    return counters.getLast();
+  }
+}
