@@ -1,6 +1,6 @@
 # Due events in the order of their instants
 
-**This change is unfinished, and is not in the product.** All of it is in [`due-order.patch`](../experiments/due-order.patch), whose first line names the commit that it applies to.
+This change was first kept as a patch, which is what "the patch" means below. It is now in the product.
 
 ## The fault
 
@@ -44,7 +44,7 @@ Two designs were rejected. Ending holds inside the credit's command could expire
 
 The stalls were a loop. A later hold called credit back, and was then put off because an earlier one was still open. The fetched credit looked spare, so the earlier hold waited for it to move on, and the later one fetched it again. In 335 it was the history with no outage that lost 100, on one such round trip. In 293 a budget had called back all that it lent, so it no longer counted as a rival and a later hold overtook. In 1287 a hold's size rolled over before a replaced limit's balance had arrived, which gave 930 where 700 is the most.
 
-A model that tested the first version on real processes found four more faults. The patch has their scripts in `experiments/due-order/`. Run them from the root with `PORT` set and `PYTHONPATH=testing/known-issues/cases`. The upgrade also needs `OLD`, a checkout of 0.6.0. The times are single runs on a crowded machine.
+A model that tested the first version on real processes found four more faults. The times are single runs on a crowded machine.
 
 | Script | First version | The patch |
 |---|---|---|

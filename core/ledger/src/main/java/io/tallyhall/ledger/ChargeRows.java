@@ -89,7 +89,8 @@ public final class ChargeRows {
     int row = placeFor(account.slot());
     numbers[row + HASH] = account.slot().workspace();
     numbers[row + FROM_MS] = timeMs;
-    numbers[row + BEFORE_MS] = account.limitSet().creditEnds().soonestMs();
+    numbers[row + BEFORE_MS] =
+        Math.min(account.limitSet().creditEnds().soonestMs(), account.changeDueAtMs());
     numbers[row + METER] = cost.meter(0);
     objects[row + FIRST_SHARE] = narrowTo(row, account.touch(limits[0], timeMs));
     Allotment[] others = limits.length == 1 ? NO_SHARES : new Allotment[limits.length - 1];

@@ -52,7 +52,7 @@ public final class CommandCodec {
       case PLAN_APPLIED -> new PlanCommand.Applied(in.string(), in.varint(), in.varint());
       case PURGE_ROWS -> new PurgeCommand(at, in.string());
       case BOOK_GRANTS -> new BookCommand(at, in.string(), Units.read(in));
-      case SETTLE_CREDIT -> CreditCommand.read(at, in);
+      case SETTLE_CREDIT, SETTLE_CREDIT_AS_OF -> CreditCommand.read(tag, at, in);
       case LOOK_FOR_ALERTS -> AlertCommand.Look.read(at, in);
       case FORGET_ALERTS -> AlertCommand.Forget.read(at, in);
       case RESTORE -> Command.Restore.read(in);

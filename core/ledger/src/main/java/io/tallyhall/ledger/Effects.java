@@ -167,8 +167,13 @@ final class Effects {
     }
     boolean known = true;
     for (int i = 0; i < onHold.lineCount(); i++) {
+      if (account
+          .kind(onHold.limit(i))
+          .isCovered(onHold.held(account, i), onHold.asked(account, i))) {
+        continue;
+      }
       CallBack.Result result =
-          new CallBack(account, evidence, ledger.timeMs())
+          new CallBack(account, evidence, onHold.callBackTimeMs(account, i, ledger.timeMs()))
               .cover(
                   onHold.limit(i),
                   onHold.timeMs(),

@@ -97,8 +97,12 @@ final class HoldRules {
       HoldTerms hold, Cost asked, Command.Commit.Form form, Proof proof, long timeMs) {
     Account account = withPeriodsOf(hold);
     Cost work = hold.totalsWith(asked);
-    if (ClaimCommands.freesGathered(account, hold, work)
-        || (account.hasCredit() && !callBackCredit(account, hold.askToEnd(work), proof))) {
+    if (turns(account).mustWait(hold, work)) {
+      return Outcome.Plain.UNSETTLED;
+    } else if (ClaimCommands.freesGathered(account, hold, work)
+        || turns(account).needsAClaim(hold)
+        || (account.hasCredit()
+            && !callBackCredit(account, turns(account).askToEnd(hold, work), proof))) {
       return Outcome.Plain.SHORT;
     } else if (!hold.cost().covers(work)) {
       return commitExcess(account, hold, hold.committed(asked, form), form, proof);
@@ -123,7 +127,7 @@ final class HoldRules {
     if (form == Command.Commit.Form.VERSION_1) {
       work = fittedAsVersion1(account, hold, work, ledger.forWork(account, proof));
     }
-    Ask ask = hold.askToEnd(work);
+    Ask ask = turns(account).askToEnd(hold, work);
     PartyBudgets own = budgetsOf(account, hold);
     Verdict verdict = own.judge(ask, ledger.judgeAlone(account, ask, proof), hold.position());
     if (verdict == null) {
@@ -151,7 +155,10 @@ final class HoldRules {
 
   private Outcome giveBack(HoldTerms hold, HoldState state, long timeMs) {
     Account account = withPeriodsOf(hold);
-    if (ClaimCommands.freesGathered(account, hold, null)) {
+    if (turns(account).mustWait(hold, null)) {
+      return Outcome.Plain.UNSETTLED;
+    } else if (ClaimCommands.freesGathered(account, hold, null)
+        || turns(account).needsAClaim(hold)) {
       return Outcome.Plain.SHORT;
     }
     countCoveredEnd(account, hold, null);
@@ -200,6 +207,10 @@ final class HoldRules {
     if (hold.details() != null) {
       budgetsOf(account, hold).count(hold.askToEnd(work), work);
     }
+  }
+
+  private HoldTurns turns(Account account) {
+    return new HoldTurns(holds, account, ledger.timeMs());
   }
 
   private PartyBudgets budgetsOf(Account account, HoldTerms hold) {

@@ -70,7 +70,8 @@ public record PendingClaim(
   }
 
   /** For a command that ends the hold, or finds it expired. */
-  static PendingClaim of(Account account, HoldTerms hold, Command.OnKey command, long timeMs) {
+  static PendingClaim of(
+      Account account, HoldTerms hold, Command.OnKey command, long timeMs, long endsAtMs) {
     boolean due = hold.expiresAtMs() <= timeMs;
     KeyRecord wanted =
         command instanceof Command.Commit commit && (commit.keptOpen() || !due)
@@ -79,7 +80,7 @@ public record PendingClaim(
     Cost asked = wanted instanceof KeyRecord.Committed committed ? committed.asked() : null;
     return new PendingClaim(
         hold.position(),
-        hold.askToEnd(asked).endingAt(timeMs).toClaim(account, 0),
+        hold.askToEnd(asked).endingAt(endsAtMs).toClaim(account, 0),
         wanted,
         hold.details(),
         isRow(wanted, hold.details()) ? timeMs : AT_ITS_COPY);

@@ -48,6 +48,7 @@ enum Tag {
   GRANT_CREDIT(52),
   SETTLE_CREDIT(53),
   BOOK_GRANTS(54),
+  SETTLE_CREDIT_AS_OF(55),
   /** A prefix to a command on a new key. */
   DETAILS(34),
   BIND(35),

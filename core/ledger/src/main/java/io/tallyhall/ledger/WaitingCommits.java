@@ -60,6 +60,12 @@ public final class WaitingCommits {
     return oldest;
   }
 
+  /** When that workspace's oldest began to wait, or the greatest long. */
+  long oldestSinceMs(Position workspace) {
+    TreeSet<Kept> commits = byWorkspace.get(workspace.workspace());
+    return commits == null ? Long.MAX_VALUE : commits.first().sinceMs;
+  }
+
   List<Kept> all() {
     return oldestOfEachWorkspace(Integer.MAX_VALUE);
   }

@@ -15,12 +15,17 @@ import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Transition;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link WorkspaceCommand}: all of it, or nothing. */
 final class WorkspaceChanges {
   private final Ledger ledger;
   private final WorkspaceCommand command;
+
+  /** Whether it makes the waiting change, which applies as of its own instant. */
+  private final boolean hasWaited;
+
   private final long nowMs;
   private Account account;
 
@@ -31,6 +36,8 @@ final class WorkspaceChanges {
     this.ledger = ledger;
     this.account = account;
     this.command = command;
+    hasWaited =
+        command.cause() == WorkspaceCommand.Cause.DUE && account.changeDueAtMs() <= ledger.timeMs();
     nowMs = ledger.timeMs();
   }
 
@@ -87,6 +94,14 @@ final class WorkspaceChanges {
     if (refusal != null) {
       return new Answer.Refused(Status.INVALID, "plan: " + refusal);
     }
+    List<Budget> unsettled =
+        hasWaited && account.isShared()
+            ? account.order().unsettledBy(transition, nowMs)
+            : List.of();
+    if (hasWaited ? !hasItsTurn(unsettled) : account.order().isBehind(transition, nowMs)) {
+      lacking = Outcome.Plain.SHORT;
+      return null;
+    }
     for (PlanLimit put : transition.puts()) {
       Limit continued = transition.continuedBy(put);
       if (currentPeriod(put) == null) {
@@ -102,6 +117,7 @@ final class WorkspaceChanges {
       transition.deletes().forEach(name -> editor().delete(name));
       transition.puts().forEach(put -> put(put, transition.continuedBy(put)));
       edit().define(transition.settings());
+      unsettled.forEach(this::endCut);
       if (transition.settings().life().isDeleted()) {
         account.caps().endCredit(nowMs);
       }
@@ -109,8 +125,20 @@ final class WorkspaceChanges {
     return transition.settings().view();
   }
 
+  /** In a split workspace, the leader gives grounds only once the earlier holds have ended. */
+  private boolean hasItsTurn(List<Budget> unsettled) {
+    return account.order().namesWithDueCredit(nowMs).isEmpty()
+        && unsettled.stream().allMatch(this::knowsUsage)
+        && (account.isShared() || ledger.holds().endedThroughMs(command.home(), nowMs) == nowMs);
+  }
+
+  /** Home knows the usage already, and the holds that end later must meet the new size. */
+  private void endCut(Budget budget) {
+    account.touch(budget.limit(), budget.periodStartMs()).endCut(account.roomVersion());
+  }
+
   private boolean knowsUsage(Budget budget) {
-    return account.knowsUsage(budget.limit(), nowMs, command.grounds().at(nowMs));
+    return account.knowsUsage(budget.limit(), budget.periodStartMs(), command.grounds().at(nowMs));
   }
 
   private void put(PlanLimit put, @Nullable Limit continued) {

@@ -145,8 +145,13 @@ class CallBackTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void holdsAndCreditThatExpireInOneOutageDoNotWaitForEachOther(int seed) {
+    letHoldsAndCreditExpire(new Rig(6), seed);
+    letHoldsAndCreditExpire(new Rig(), seed);
+  }
+
+  private static void letHoldsAndCreditExpire(Rig rig, int seed) {
     Random random = new Random(seed);
-    Rig rig = with1000OfCredit(PLANS.get(seed % PLANS.size()).name(), 4);
+    with1000OfCredit(rig, PLANS.get(seed % PLANS.size()).name(), 4);
     int periods = 2 + random.nextInt(3);
     long outageMs = Rig.START_MS + (periods - 1) * HOUR_MS + 600_000;
     long work = 0;
@@ -321,7 +326,10 @@ class CallBackTest {
   }
 
   private static Rig with1000OfCredit(String plan, int ways) {
-    Rig rig = new Rig();
+    return with1000OfCredit(new Rig(), plan, ways);
+  }
+
+  private static Rig with1000OfCredit(Rig rig, String plan, int ways) {
     PLANS.forEach(each -> rig.ask(PlanChange.put(each, false, 0)));
     PlansTest.put(rig, EDIT.onPlan(plan));
     rig.ask(new Request.Grant(SHOP, "tokens", "paid", 1_000, Answer.NEVER));

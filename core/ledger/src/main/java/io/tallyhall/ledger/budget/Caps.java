@@ -62,6 +62,7 @@ public record Caps(Account account) {
   private void raiseRoom(Limit limit, Period current, long nowMs, Consumer<Allotment> change) {
     account.adopt(account.limitSet().with(limit));
     account.open(limit.id(), current, nowMs, nowMs);
+    account.periods(limit.id()).unpackAfter(nowMs);
     for (Allotment pool : account.periods(limit.id()).unpacked()) {
       if (pool.period().endMs() > nowMs) {
         change.accept(pool);

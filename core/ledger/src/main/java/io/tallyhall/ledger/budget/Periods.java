@@ -202,6 +202,14 @@ public final class Periods {
     packed = packed.with(over);
   }
 
+  /** For a change that applies as of that instant, which may be long past. */
+  void unpackAfter(long timeMs) {
+    PackedPeriods.Entry last = packed.at(packed.size() - 1);
+    for (; last != null && last.period.endMs() > timeMs; last = packed.at(packed.size() - 1)) {
+      touch(last.period.startMs());
+    }
+  }
+
   void keep(Allotment allotment) {
     byStart.put(allotment.period().startMs(), allotment.ofKind(kind));
   }

@@ -12,11 +12,12 @@ public final class UsageRows {
   private UsageRows() {}
 
   /**
-   * False half-way through a cut or a move of credit, when the cap is neither the old limit nor the
-   * new one.
+   * False half-way through a cut, a move of credit or a change that is due, when the cap is neither
+   * the old limit nor the new one.
    */
   public static boolean hasItsLimit(Account account, int limit, Allotment pool, long timeMs) {
     return !pool.pool().isBeingCut()
+        && account.changeDueAtMs() > Math.min(timeMs, pool.period().endMs() - 1)
         && !account.limitSet().hasEndedCredit(limit, timeMs)
         && !(pool.period().endMs() > timeMs
             ? account.credits().isAwaited(limit, pool.period())

@@ -70,7 +70,7 @@ public record Ask(
   public Claim toClaim(Account account, long expiresAtMs) {
     LimitSet limitSet = account.limitSet();
     Claim.Line[] lines = new Claim.Line[limits.length];
-    boolean needsItsEnd = false;
+    boolean needsItsEnd = use == Use.END_HOLD && account.keepsOrder();
     for (int i = 0; i < lines.length; i++) {
       int limit = limits[i];
       LimitSpec spec = limitSet.limit(limit).spec();

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * What home must know of a request to judge it. It has no key.
  *
  * @param timeMs the request's {@code decided_at}, which selects the periods
- * @param expiresAtMs when a new or growing hold will expire, or when one on a sliding limit or a
- *     subject's soft one ended; 0 for anything else
+ * @param expiresAtMs when a new or growing hold will expire, or when one ended whose result depends
+ *     on that; 0 for anything else
  * @param refund null for any other kind
  */
 public record Claim(
@@ -122,7 +122,12 @@ public record Claim(
 
   @Override
   public long endsByMs() {
-    return expiresAtMs != 0 && kind == Kind.SETTLEMENT ? expiresAtMs : Long.MAX_VALUE;
+    return namesItsEnd() ? expiresAtMs : Long.MAX_VALUE;
+  }
+
+  /** If so, home may put it off until the events before that end have applied. */
+  public boolean namesItsEnd() {
+    return expiresAtMs != 0 && kind == Kind.SETTLEMENT;
   }
 
   public void write(ByteWriter out) {

@@ -27,6 +27,9 @@ public final class ClaimJudge {
   public static Verdict decide(
       Account account, Needs needs, Evidence evidence, Blame blame, long nowMs) {
 
+    if (meetsADueChange(account, needs, nowMs)) {
+      return Verdict.AGAIN;
+    }
     Long[] overages = null;
     boolean unknown = false;
     boolean allFree = true;
@@ -104,8 +107,17 @@ public final class ClaimJudge {
     return !needs.use().isOnHold() && CreditPools.expiredBetween(own, needs.timeMs(), nowMs);
   }
 
-  /** A sole holder ends credit ahead of every later call, so its commit came before the end. */
+  /** Nothing new is decided by the limits that a waiting change has outlived. */
+  private static boolean meetsADueChange(Account account, Needs needs, long nowMs) {
+    return needs.use() != Use.END_HOLD
+        && account.changeDueAtMs() <= (needs.use() == Use.GROW ? nowMs : needs.timeMs());
+  }
+
+  /** Before cluster format 7, a sole holder's commit is taken to have come before the end. */
   private static boolean meetsEndedCredit(Account account, Needs needs, int line, long nowMs) {
+    if (needs.use() == Use.END_HOLD && account.keepsOrder()) {
+      return account.limitSet().hasEndedCredit(needs.limit(line), needs.asOfMs(nowMs));
+    }
     return account.limitSet().hasEndedCredit(needs.limit(line), Math.max(nowMs, needs.timeMs()))
         && (account.isShared() || needs.use() != Use.END_HOLD);
   }

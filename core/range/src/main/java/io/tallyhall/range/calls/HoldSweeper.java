@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.HoldTerms;
+import io.tallyhall.ledger.HoldTurns;
 import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
@@ -17,7 +18,10 @@ import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.OverdueHolds;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeTime;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -40,6 +44,16 @@ public final class HoldSweeper {
   private final Escrow escrow;
   private final Predicate<Position> isCommitting;
   private final Set<Position> expiring = new HashSet<>();
+
+  /** The holds that this sweep has found, which home will end in the order of their expiries. */
+  private final List<HoldTerms> inTurn = new ArrayList<>();
+
+  /** The holds of unsplit workspaces that this sweep has found to wait only for earlier holds. */
+  private final List<HoldTerms> following = new ArrayList<>();
+
+  /** The hashes of the workspaces that keep order and have an end on its way to the log. */
+  private final Set<Long> advancing = new HashSet<>();
+
   private long nextSweepMs;
   private boolean behind;
   private boolean skippedAny;
@@ -66,6 +80,8 @@ public final class HoldSweeper {
     escrow.resumeCommits(isCommitting);
     skippedAny = false;
     ledger.holds().scanDue(nowMs, this::expire);
+    claimInTurn();
+    submitFollowing();
     if (!behind && !skippedAny && claimedEnds == 0) {
       overdue.noteSwept();
     }
@@ -96,21 +112,81 @@ public final class HoldSweeper {
   private void submitEnd(HoldTerms hold) {
     Position position = hold.position();
     Cost totals = hold.totals();
+    Account account = ledger.accounts().get(position, hold.rank());
+    var turns = new HoldTurns(ledger.holds(), account, time.nowMs());
+    skippedAny |= account.keepsOrder();
+    if (awaitsAnnouncement(account)) {
+      skippedAny = true;
+      return;
+    } else if (turns.mustWait(hold, totals)) {
+      if (!turns.awaitsAnEvent(hold, totals)) {
+        following.add(hold);
+      }
+      return;
+    } else if (totals == null && turns.needsAClaim(hold)) {
+      if (hasRoomForClaims()) {
+        inTurn.add(hold);
+      }
+      return;
+    } else if (account.keepsOrder()) {
+      advancing.add(position.workspace());
+    }
     Account gathered = ledger.accountIfEndIsClaimed(hold, totals);
     // Totals that may come out short stay in the ledger as a waiting commit.
     skippedAny |=
-        totals != null
-            && (gathered != null
-                || !hold.cost().covers(totals)
-                || ledger.accounts().get(position, hold.rank()).hasCredit());
+        totals != null && (gathered != null || !hold.cost().covers(totals) || account.hasCredit());
     if (!expiring.add(position)) {
       return;
     } else if (gathered == null || totals != null) {
       pipeline.submit(new Command.Review(position), new Expiry(position, false));
     } else {
-      claimedEnds++;
-      escrow.holder(gathered).claim(new Command.Review(position), new Expiry(position, true));
+      claimEnd(gathered, position);
     }
+  }
+
+  /** An account from format 6 or a backup announces its order once an event is due. */
+  private boolean awaitsAnnouncement(Account account) {
+    return !account.keepsOrder()
+        && account.isHome()
+        && account.dueAtMs() <= time.nowMs()
+        && node.usesFormat7()
+        && !account.order().isAnnounced();
+  }
+
+  /** The log keeps their order, and apply checks each one's turn again. */
+  private void submitFollowing() {
+    following.sort(Comparator.comparingLong(HoldTerms::expiresAtMs));
+    for (HoldTerms hold : following) {
+      Position position = hold.position();
+      if (expiring.size() < node.expiringAtOnce()
+          && advancing.contains(position.workspace())
+          && expiring.add(position)) {
+        pipeline.submit(new Command.Review(position), new Expiry(position, false));
+      }
+    }
+    following.clear();
+    advancing.clear();
+  }
+
+  /** Oldest first, or those that home puts off could keep out the one that they wait for. */
+  private void claimInTurn() {
+    inTurn.sort(Comparator.comparingLong(HoldTerms::expiresAtMs));
+    for (HoldTerms hold : inTurn) {
+      if (hasRoomForClaims() && expiring.add(hold.position())) {
+        claimEnd(ledger.accounts().get(hold.position(), hold.rank()), hold.position());
+      }
+    }
+    inTurn.clear();
+  }
+
+  /** Those that wait for their turn must leave room for other workspaces' holds. */
+  private boolean hasRoomForClaims() {
+    return claimedEnds < Math.max(1, node.expiringAtOnce() / 2);
+  }
+
+  private void claimEnd(Account account, Position position) {
+    claimedEnds++;
+    escrow.holder(account).claim(new Command.Review(position), new Expiry(position, true));
   }
 
   private void expired(Position position) {

@@ -1,5 +1,6 @@
 package io.tallyhall.range.escrow;
 
+import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param earliestMs the least logged time among the holders
  * @param latestMs the greatest
+ * @param holdsEndedThroughMs no hold that it counts ends by then
  */
-public record Census(long earliestMs, long latestMs, List<Total> totals) {
+public record Census(long earliestMs, long latestMs, long holdsEndedThroughMs, List<Total> totals) {
   /**
    * One budget over the whole workspace.
    *
@@ -36,7 +38,7 @@ public record Census(long earliestMs, long latestMs, List<Total> totals) {
     for (Budget budget : budgets) {
       totals.add(Total.of(account, budget, account.peek(budget).counters(), false));
     }
-    return new Census(timeMs, timeMs, totals);
+    return new Census(timeMs, timeMs, timeMs - Holds.GRACE_MS, totals);
   }
 
   /** Whether those counters can no longer change. */

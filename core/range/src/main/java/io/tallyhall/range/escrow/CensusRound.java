@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A census under way. It is complete only when its answers tile the workspace exactly. */
@@ -109,8 +110,12 @@ final class CensusRound {
 
   /** Whether it counts a hold that was already overdue at that time. */
   boolean countsOverdueAt(long timeMs) {
+    return withOverdueAt(timeMs).findAny().isPresent();
+  }
+
+  Stream<EscrowMessage.Report> withOverdueAt(long timeMs) {
     return tiling.stream()
-        .anyMatch(
+        .filter(
             answer ->
                 answer.expiries().soonestMs()
                     <= Math.min(timeMs, answer.timeMs()) - Holds.GRACE_MS);
@@ -143,7 +148,9 @@ final class CensusRound {
         budgets.stream()
             .map(budget -> total(account, budget, requireNonNull(sums.get(budget))))
             .toList();
-    return new Census(earliestMs, latestMs, totals);
+    long firstEndMs =
+        tiling.stream().mapToLong(answer -> answer.expiries().soonestMs()).min().orElseThrow();
+    return new Census(earliestMs, latestMs, Math.min(earliestMs, firstEndMs - 1), totals);
   }
 
   private Census.Total total(Account account, Budget budget, BudgetCounters sum) {

@@ -41,6 +41,7 @@ final class CensusTaker {
 
   final ReadPace pace;
   final AlertCensus alerts;
+  final PutOffEnds putOffEnds = new PutOffEnds();
 
   private final ProposalPipeline pipeline;
   private final RangeTime time;
@@ -62,12 +63,6 @@ final class CensusTaker {
   private long nextCensusId;
   private long askedAtNanos;
   private long restUntilNanos = Long.MIN_VALUE;
-
-  /** The soonest expiry that the last census found, and when a census first found it overdue. */
-  private long oldestOverdueMs = Long.MAX_VALUE;
-
-  private long oldestOverdueAtNanos;
-  private boolean holdIsStuck;
 
   /** The newest limit set that a census has asked about, and when the first such began. */
   private long askedVersion;
@@ -129,20 +124,16 @@ final class CensusTaker {
             || creditGoesFirst(account));
   }
 
-  /**
-   * Overdue holds end before credit ends or moves. But one whose work needs that credit waits for
-   * it in turn, so a hold that does not end is counted as open.
-   */
+  /** Whether the overdue holds are waiting for credit to end or move, and so count as open. */
   boolean creditGoesFirst(Account account) {
-    return holdIsStuck && account.hasCredit();
+    return account.hasCredit() && putOffEnds.areAllThatIsOverdue();
   }
 
-  private void noteOldestOverdue(long expiryMs) {
-    if (expiryMs != oldestOverdueMs || expiryMs == Long.MAX_VALUE) {
-      oldestOverdueMs = expiryMs;
-      oldestOverdueAtNanos = node.nanos();
-    }
-    holdIsStuck = node.nanos() - oldestOverdueAtNanos > waits.nanos(Wait.CENSUS_READER) / 2;
+  /** A request that began to wait later would only be put off again. */
+  long recallThroughMs(Account account) {
+    long exactMs = exactness.exactThroughMs(account);
+    long eventMs = account.keepsOrder() ? account.order().nextEventMs() : Long.MAX_VALUE;
+    return eventMs <= time.nowMs() ? Math.min(exactMs, eventMs) : exactMs;
   }
 
   Recall recall(Account account) {
@@ -150,7 +141,7 @@ final class CensusTaker {
     if (!node.usesFormat6()) {
       return gathered ? Recall.ALL : Recall.NONE;
     }
-    return new Recall(gathered ? exactness.exactThroughMs(account) : 0, waits.exchangeNanos());
+    return new Recall(gathered ? recallThroughMs(account) : 0, waits.exchangeNanos());
   }
 
   private boolean isResting() {
@@ -233,7 +224,7 @@ final class CensusTaker {
       gathering.censusEnded(account, exactness);
       long timeMs = Math.max(sum.latestMs(), ledger.timeMs());
       boolean overdue = complete.countsOverdueAt(Long.MAX_VALUE);
-      noteOldestOverdue(overdue ? complete.noExpiryBeforeMs() : Long.MAX_VALUE);
+      putOffEnds.censusEnded(complete);
       if (overdue) {
         restUntilNanos = complete.startedAtNanos + REST_AFTER_OVERDUE_NANOS;
         pipeline.keepTicking();

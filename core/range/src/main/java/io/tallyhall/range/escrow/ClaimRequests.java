@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.HoldTerms;
 import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
@@ -147,9 +148,12 @@ final class ClaimRequests {
 
   /** Oldest first. Of those that home has put off, it frees the ones that began to wait by then. */
   private void retryParked(long recalledThroughMs) {
+    Account account = parked.isEmpty() ? null : holder.account();
+    long version = account == null ? 0 : account.limitSet().version();
     for (int left = parked.size(); left > 0 && !parked.isEmpty(); left--) {
       Waiting request = parked.remove();
       request.gotAgain &= request.sinceMs > recalledThroughMs;
+      request.gotAgain &= version <= request.awaitsVersionAfter;
       advance(request);
     }
   }
@@ -235,7 +239,12 @@ final class ClaimRequests {
           ? kept.sinceMs()
           : Math.min(time.nowMs(), requireNonNull(ledger.holds().terms(key)).expiresAtMs());
     }
-    return time.nowMs();
+    Account account = holder.account();
+    HoldTerms hold =
+        command != null && account != null && account.keepsOrder()
+            ? ledger.holds().terms(command.position())
+            : null;
+    return hold == null ? time.nowMs() : Math.min(time.nowMs(), hold.expiresAtMs());
   }
 
   private final class Waiting implements LogStep {
@@ -264,6 +273,9 @@ final class ClaimRequests {
 
     /** It was put off, and has not been recalled. */
     boolean gotAgain;
+
+    /** An end that awaits its turn tries again once an event has changed the limit set. */
+    long awaitsVersionAfter = Long.MAX_VALUE;
 
     Waiting(Position key, Command.@Nullable OnKey command, Claimant claimant) {
       this.key = key;
@@ -364,6 +376,9 @@ final class ClaimRequests {
       if (verdict.kind() == Verdict.Kind.AGAIN) {
         gotAgain = true;
         wasPutOff = true;
+        if (claim.claim().namesItsEnd()) {
+          awaitsVersionAfter = account.limitSet().version();
+        }
         putOffAtNanos = node.nanos();
         wasClaim = true;
         advance(this);

@@ -34,6 +34,8 @@ record ExpiryMark(Position last, long beforeMs) {
     List<HoldTerms> due = ledger.holds().due(account.first(), beforeMs, MOST_DUE_HOLDS);
     if (due == null) {
       return null;
+    } else if (account.keepsOrder()) {
+      beforeMs = Math.min(beforeMs, ledger.holds().endedThroughMs(account.first(), beforeMs) + 1);
     }
     Set<Position> ending = new HashSet<>();
     NumberedQueue<PendingClaim> claims = ledger.claims().pending(account);
@@ -57,7 +59,7 @@ record ExpiryMark(Position last, long beforeMs) {
 
   /** Home grants such a claim whatever its pools have, if it has the same periods. */
   static boolean onlyFrees(Account account, Claim claim) {
-    boolean frees = claim.kind() == Claim.Kind.SETTLEMENT;
+    boolean frees = claim.kind() == Claim.Kind.SETTLEMENT && !claim.namesItsEnd();
     for (int line = 0; frees && line < claim.lineCount(); line++) {
       frees =
           account

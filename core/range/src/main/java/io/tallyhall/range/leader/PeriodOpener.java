@@ -99,6 +99,10 @@ public final class PeriodOpener {
 
   /** The current period of the limit that the PUT changes or makes, as {@link #find} gives it. */
   public @Nullable Period find(@Nullable Account account, PlanLimit put) {
-    return calendar.periodAt(put.spec(), Periods.changedBy(put, account), time.nowMs());
+    return find(account, put, time.nowMs());
+  }
+
+  public @Nullable Period find(@Nullable Account account, PlanLimit put, long timeMs) {
+    return calendar.periodAt(put.spec(), Periods.changedBy(put, account), timeMs);
   }
 }

@@ -2,14 +2,15 @@ package io.tallyhall.range.plans;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Accounts;
+import io.tallyhall.ledger.CreditCommand;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.PurgeCommand;
 import io.tallyhall.ledger.WorkspaceCommand;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Logs the changes whose time has come. A backlog is worked off as fast as the log takes it. */
@@ -71,23 +72,49 @@ final class DueChanges {
 
   private void log(Account account) {
     Position slot = account.slot();
-    if (!putOff.contains(slot) && inFlight.add(slot)) {
-      LogStep step = outcome -> ended(slot, outcome instanceof Outcome.Changed);
-      CreditPools.Place dueCredit =
-          account.credits().all().stream()
-              .filter(place -> account.credits().dueAtMs(place) <= term.time().nowMs())
-              .findFirst()
-              .orElse(null);
-      if (account.unpurgedFrom() != null) {
-        var purge = new PurgeCommand(slot.firstOfWorkspace(), account.name());
-        term.pipeline().submit(purge, outcome -> ended(slot, outcome == Outcome.Plain.DONE));
-      } else if (dueCredit != null) {
-        credits.settle(account, dueCredit.limit().name(), step, () -> ended(slot, false));
-      } else if (proposer.submit(
-              account.first(), account.name(), WorkspaceCommand.Cause.DUE, null, step)
-          != null) {
-        ended(slot, false);
+    if (putOff.contains(slot) || !inFlight.add(slot)) {
+      return;
+    }
+
+    if (account.unpurgedFrom() != null) {
+      term.pipeline()
+          .submit(
+              new PurgeCommand(slot.firstOfWorkspace(), account.name()),
+              outcome -> ended(slot, outcome == Outcome.Plain.DONE));
+    } else if (term.node().usesFormat7() && !account.order().isAnnounced()) {
+      // It comes from format 6 or a backup. Settling no limit has home announce the order.
+      term.pipeline()
+          .submit(
+              new CreditCommand(account.first(), account.name(), "", ""),
+              outcome -> ended(slot, outcome instanceof Outcome.Changed));
+    } else {
+      logEvents(account);
+    }
+  }
+
+  /** A sole holder logs all whose turn has come, and a split workspace one at a time. */
+  private void logEvents(Account account) {
+    Position slot = account.slot();
+    long nowMs = term.time().nowMs();
+    List<String> names = credits.dueNames(account);
+    boolean changes =
+        account.limitSet().settings().dueAtMs() <= nowMs
+            && (names.isEmpty() || (!account.isShared() && account.keepsOrder()));
+    LogStep last = outcome -> ended(slot, outcome instanceof Outcome.Changed);
+    Runnable failed = () -> ended(slot, false);
+    int count = account.isShared() ? Math.min(1, names.size()) : names.size();
+    for (int i = 0; i < count; i++) {
+      if (i == count - 1 && !changes) {
+        credits.settle(account, names.get(i), last, failed);
+      } else {
+        credits.settle(account, names.get(i), _ -> {}, () -> {});
       }
+    }
+    if (changes
+        ? proposer.submit(account.first(), account.name(), WorkspaceCommand.Cause.DUE, null, last)
+            != null
+        : names.isEmpty()) {
+      failed.run();
     }
   }
 

@@ -73,40 +73,55 @@ public final class WorkspaceProposer {
 
   private @Nullable Answer submit(WorkspaceCommand draft, LogStep step) {
     Account account = term.ledger().accounts().find(draft.home(), draft.workspace());
+    long dueMs =
+        account != null && draft.cause() == Cause.DUE ? account.changeDueAtMs() : Answer.NEVER;
+    long timeMs = Math.min(dueMs, term.time().nowMs());
+    // Its workspace decides nothing until it is made, so it may wait only for earlier events.
+    boolean hasWaited = timeMs == dueMs;
     Transition expected =
         draft.transition(
             ChangeRule.of(term.node().usesFormat7()),
             account == null ? LimitSet.EMPTY : account.limitSet(),
-            term.time().nowMs(),
+            timeMs,
             true);
-    if (account != null && !expected.puts().isEmpty() && term.overdue().mayBeMet(draft.home())) {
+    if (account != null
+        && !hasWaited
+        && !expected.puts().isEmpty()
+        && term.overdue().mayBeMet(draft.home())) {
       return term.refusals().busy(RangeRefusals.EXPIRING);
     }
     List<WorkspaceCommand.CurrentPeriod> periods = new ArrayList<>();
     for (PlanLimit put : expected.puts()) {
-      Period period = term.periods().find(account, put);
+      Period period = term.periods().find(account, put, timeMs);
       if (period == null) {
         return term.refusals().busy(PeriodOpener.unknownZone(put.spec()));
       }
       periods.add(new WorkspaceCommand.CurrentPeriod(put.name(), put.spec(), period));
     }
-    Answer noMemory = term.node().memory().admitTransition(term, account, draft, expected);
+    Answer noMemory =
+        hasWaited ? null : term.node().memory().admitTransition(term, account, draft, expected);
     if (noMemory != null) {
       return noMemory;
     }
     DenialGrounds grounds =
-        account != null && account.isShared() ? gather(account, expected) : DenialGrounds.NONE;
+        account != null && account.isShared()
+            ? gather(account, expected, hasWaited)
+            : DenialGrounds.NONE;
     term.pipeline().submit(draft.with(periods, grounds), step);
     return null;
   }
 
   /** Until the budgets whose usage is taken over lie at home, the command comes out short. */
-  private DenialGrounds gather(Account account, Transition expected) {
-    long nowMs = term.time().nowMs();
+  private DenialGrounds gather(Account account, Transition expected, boolean hasWaited) {
+    long nowMs = hasWaited ? account.changeDueAtMs() : term.time().nowMs();
     Home home = escrow.home(account);
     for (PlanLimit put : expected.puts()) {
       account.caps().countedFor(put, expected.continuedBy(put), nowMs).forEach(home::makeExact);
     }
-    return home.grounds(account, nowMs);
+    if (!hasWaited) {
+      return home.grounds(account, nowMs);
+    }
+    account.order().unsettledBy(expected, nowMs).forEach(home::makeExact);
+    return home.groundsOnceHoldsEnded(account, nowMs);
   }
 }

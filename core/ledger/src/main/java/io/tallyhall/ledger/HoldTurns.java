@@ -1,0 +1,102 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Evidence;
+import io.tallyhall.ledger.claims.Ask;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.Needs;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps ends of holds, and refunds, behind the events that were due before them. Only home knows
+ * those, so it judges every end that may have one in its way.
+ */
+public record HoldTurns(Holds holds, Account account, long nowMs) {
+  /** The hold's end, with its instant. */
+  Ask askToEnd(HoldTerms hold, @Nullable Cost work) {
+    Ask ask = hold.askToEnd(work);
+    return account.keepsOrder() ? ask.endingAt(holds.endOf(hold, nowMs)) : ask;
+  }
+
+  /** In a split workspace: whether the hold may end only by a claim. */
+  public boolean needsAClaim(HoldTerms hold) {
+    return account.keepsOrder()
+        && account.isShared()
+        && (hold.expiresAtMs() <= nowMs
+            || Arrays.stream(hold.limits()).anyMatch(limit -> mayFollowAnEvent(hold, limit)));
+  }
+
+  private boolean mayFollowAnEvent(HoldTerms hold, int limit) {
+    LimitSet limitSet = account.limitSet();
+    return account.isHome()
+        ? account.order().hasEventBetween(limit, hold.decidedAtMs(), nowMs)
+        : account.changeDueAtMs() <= nowMs
+            || limitSet.hasEndedCredit(limit, nowMs)
+            || (limitSet.limit(limit).spec().extras().rollover() > 0
+                && account.preview(limit, hold.decidedAtMs()).period().endMs() <= nowMs);
+  }
+
+  /** In a workspace with one holder: whether the hold's end must wait. */
+  public boolean mustWait(HoldTerms hold, @Nullable Cost work) {
+    if (!account.keepsOrder() || account.isShared()) {
+      return false;
+    }
+    Ask end = askToEnd(hold, work);
+    return followsAnEvent(end, end.timeMs(), end.endsByMs() - 1)
+        || (end.endsByMs() <= nowMs
+            && followsAnotherHold(end, _ -> holds.hasOverdue(hold.position(), end.endsByMs())));
+  }
+
+  /** In a workspace with one holder: whether more than other holds' ends is in its way. */
+  public boolean awaitsAnEvent(HoldTerms hold, @Nullable Cost work) {
+    Ask end = askToEnd(hold, work);
+    return followsAnEvent(end, end.timeMs(), end.endsByMs() - 1)
+        || followsAnotherHold(end, _ -> false);
+  }
+
+  /** At home: whether the claim must be put off. */
+  boolean mustWait(Claim claim, Evidence evidence) {
+    if (!account.keepsOrder()) {
+      return false;
+    } else if (claim.refund() != null) {
+      return followsAnEvent(claim, claim.refund().billedAtMs(), claim.timeMs());
+    } else if (!claim.namesItsEnd()) {
+      return false;
+    }
+    return followsAnEvent(claim, claim.timeMs(), claim.endsByMs() - 1)
+        || (account.isShared()
+            && claim.endsByMs() <= nowMs - Holds.GRACE_MS
+            && followsAnotherHold(
+                claim,
+                rival -> !account.knowsUsage(rival.limit(), rival.periodStartMs(), evidence)));
+  }
+
+  private boolean followsAnEvent(Needs needs, long afterMs, long throughMs) {
+    for (int line = 0; line < needs.lineCount(); line++) {
+      if (account.order().hasEventBetween(needs.limit(line), afterMs, throughMs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Until credit has moved, the order of ends changes no total, since what they free repays
+   * overage. After that it decides which budget gets the credit.
+   */
+  private boolean followsAnotherHold(Needs end, Predicate<Budget> mayHaveAnEarlierEnd) {
+    for (int line = 0; account.hasCredit() && line < end.lineCount(); line++) {
+      int limit = end.limit(line);
+      if (account.order().rivalsOf(limit, end.timeMs()).stream().anyMatch(mayHaveAnEarlierEnd)
+          || account.order().hasFreedCreditBeside(limit, end.timeMs())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
