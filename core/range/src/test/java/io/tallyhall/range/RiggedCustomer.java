@@ -46,6 +46,7 @@ final class RiggedCustomer {
   private long lastHoldEndMs;
   private boolean hasSubjects;
   private long sweptAtMs;
+  private boolean isInAHurry;
   private int plans;
 
   String take(Step step) {
@@ -56,6 +57,8 @@ final class RiggedCustomer {
         if (step instanceof Step.Change change && change.plan() != null) {
           putPlan(change.plan());
         }
+        rig.tick(isInAHurry ? 0 : 1);
+        isInAHurry = false;
         Answer answer = decided(() -> request(step));
         if (answer instanceof Answer.Allowed allowed && allowed.hold() != null) {
           lastHoldEndMs = allowed.hold().expiresAtMs();
@@ -238,6 +241,7 @@ final class RiggedCustomer {
   private void make(Step.Aside aside) {
     switch (aside) {
       case READ -> {}
+      case AT_ONCE -> isInAHurry = true;
       case PAUSE -> pass(SWEEP_MS);
       case NEW_LEADERS -> rig.ranges.forEach(range -> range.changeLeader(true));
       case SPLIT -> {

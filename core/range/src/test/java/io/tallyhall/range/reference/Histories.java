@@ -70,6 +70,8 @@ public final class Histories {
       steps.add(pick(choices).get());
       if (chance(pausePercent)) {
         steps.add(Step.Aside.PAUSE);
+      } else if (has(Ingredient.SAME_MILLISECOND) && chance(50)) {
+        steps.add(Step.Aside.AT_ONCE);
       }
       if (chance(readPercent)) {
         steps.add(Step.Aside.READ);

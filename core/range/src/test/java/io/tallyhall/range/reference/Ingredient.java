@@ -20,5 +20,6 @@ public enum Ingredient {
   SECOND_LIMIT,
   SUBJECTS,
   SPLITS,
-  OUTAGES
+  OUTAGES,
+  SAME_MILLISECOND
 }

@@ -143,8 +143,8 @@ final class Job {
     if (state == State.OPEN
         && size > held
         && !limits.live().isEmpty()
-        && holding().stream().map(Tally::limit).toList().containsAll(limits.live())
-        && lacking(holding(), size - held) == 0) {
+        && admittedBy.stream().map(Tally::limit).toList().containsAll(limits.live())
+        && lacking(admittedBy, size - held) == 0) {
       holdMore(size - held);
     }
     return size <= held;
@@ -152,22 +152,18 @@ final class Job {
 
   private void holdMore(long amount) {
     held += amount;
-    holding().forEach(tally -> tally.hold(this, amount));
-  }
-
-  private List<Tally> holding() {
-    return admittedBy.stream().map(Tally::latest).toList();
+    admittedBy.forEach(tally -> tally.latest().hold(this, amount));
   }
 
   private void end(State how) {
     state = how;
-    bill(holding(), total);
+    bill(admittedBy, total);
   }
 
   private void bill(List<Tally> tallies, long amount) {
     shortfall += lacking(tallies, amount - held);
     held = 0;
-    tallies.forEach(tally -> tally.bill(this, amount));
+    tallies.forEach(tally -> tally.latest().bill(this, amount));
     bills.add(new Bill(amount, tallies));
   }
 
@@ -175,7 +171,7 @@ final class Job {
   private static long lacking(List<Tally> tallies, long amount) {
     return tallies.stream()
         .filter(tally -> !tally.limit().terms.soft())
-        .mapToLong(tally -> amount - tally.room())
+        .mapToLong(tally -> amount - tally.latest().room())
         .reduce(0, Math::max);
   }
 

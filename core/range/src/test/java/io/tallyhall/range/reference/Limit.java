@@ -8,10 +8,15 @@ final class Limit {
   final @Nullable Long anchorMs;
   Terms terms;
   boolean isLive;
+  @Nullable Limit successor;
 
   Limit(Terms terms, @Nullable Long anchorMs) {
     this.terms = terms;
     this.anchorMs = terms.hours() == 0 ? null : anchorMs;
+  }
+
+  Limit latest() {
+    return successor == null ? this : successor.latest();
   }
 
   boolean isSameAs(Limit other) {

@@ -130,6 +130,10 @@ final class Limits {
       }
       old.isLive = false;
     }
+    if (predecessor != null) {
+      predecessor.successor = limit;
+    }
+    limit.successor = null;
     all.remove(limit);
     all.add(limit);
     limit.terms = terms;

@@ -6,15 +6,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One period of one limit: a row of the invoice, and the sources that it can reach. */
 final class Period {
+
   final Limit limit;
   final long endMs;
   final List<Span> spans = new ArrayList<>();
-  final Set<Source> plainGrants = new HashSet<>();
+  Set<Source> plainGrants = new HashSet<>();
   Size size = new Size();
   Source refundedRoom = new Source(Source.Kind.REFUNDED, "refunded", Step.NEVER, 0);
   long billed;
@@ -46,6 +49,10 @@ final class Period {
     return sources;
   }
 
+  boolean isCurrent() {
+    return reach == null && !spans.isEmpty();
+  }
+
   void noteWhatIsLeft() {
     Map<Source, Long> left = new HashMap<>();
     sources().forEach(source -> left.put(source, source.spare()));
@@ -54,6 +61,7 @@ final class Period {
 
   void reachEverything() {
     reach = null;
+    awaited = null;
   }
 
   long room() {
@@ -78,62 +86,88 @@ final class Period {
     note(source, amount);
   }
 
-  /** Pays overage, the oldest first, and then pledges room to soft holds. Returns how much. */
-  long repay() {
-    long paid = pay(Span::overage);
-    if (limit.terms.soft() && total(Span::overage) > 0) {
-      long wanted = total(Span::overage);
-      for (Source source : sources().reversed()) {
-        wanted -= yieldPledges(source, wanted);
-      }
-      paid += pay(Span::overage);
+  /**
+   * Free size takes over from grants. Then room pays overage, and at last soft holds' pledges do.
+   */
+  void balance() {
+    relieve(size, Long.MAX_VALUE, 0);
+    pay(Span::overage);
+    for (Span debtor : spans) {
+      yieldPledges(debtor.overage(), debtor::add);
     }
-    return paid + pay(Span::debt);
   }
 
-  long yieldPledges(Source source, long wanted) {
-    long yielded = 0;
-    for (Span span : spans.reversed()) {
-      long amount = Math.min(wanted - yielded, span.pledged(source));
-      span.giveBack(source, amount);
-      yielded += amount;
+  void yieldPledges(long wanted, ObjLongConsumer<Source> taker) {
+    if (wanted == 0 || !limit.terms.soft()) {
+      return;
     }
-    return yielded;
-  }
-
-  long relieveBySize() {
-    return relieve(size, size.free, 0);
-  }
-
-  /** The source takes over what later live ones have paid, from that span on. Returns how much. */
-  long relieve(Source source, long most, int firstSpan) {
-    long budget = Math.min(most, available(source));
-    if (budget <= 0) {
-      return 0;
-    }
-    long moved = 0;
-    for (Source later : sources().reversed()) {
+    long left = wanted;
+    for (Source source : sources().reversed()) {
       for (Span span : spans.reversed()) {
-        if (source.paysBefore(later) && span.number >= Math.max(firstSpan, source.firstSpan)) {
-          long amount = span.draw(source, Math.min(budget - moved, span.part(later)));
+        long amount = Math.min(left, span.pledged(source));
+        span.giveBack(source, amount);
+        taker.accept(source, amount);
+        left -= amount;
+      }
+    }
+  }
+
+  /** Each grant that a hold has freed takes over in the later spans, which may free another. */
+  void passOn(Map<Source, Long> unused, int firstSpan) {
+    TreeMap<Source, Long> freed = new TreeMap<>(Source.PAYING_ORDER);
+    freed.putAll(unused);
+    freed.remove(size);
+    while (!freed.isEmpty()) {
+      Source grant = freed.firstKey();
+      long amount = freed.pollFirstEntry().getValue();
+      long freeWithout = grant.free - amount;
+      relieve(grant, amount, firstSpan)
+          .forEach((later, part) -> freed.merge(later, part, Long::sum));
+      grant.removed += grant.isTakenBack ? grant.free - freeWithout : 0;
+    }
+  }
+
+  void pledgeToSoftHolds() {
+    pay(Span::debt);
+  }
+
+  /**
+   * The source takes over what later live ones have paid, from that span on. The open span is only
+   * a total, so it gets the first sources that the closed ones leave.
+   */
+  private Map<Source, Long> relieve(Source source, long most, int firstSpan) {
+    Map<Source, Long> freed = new HashMap<>();
+    Span open = isCurrent() ? spans.getLast() : null;
+    long undealt = open == null ? 0 : open.giveAllBack();
+    long budget = most;
+    for (Source later : sources().reversed()) {
+      for (Span span : spans) {
+        if (source.paysBefore(later) && span.number >= firstSpan && source.couldPayFor(span)) {
+          long amount =
+              Math.clamp(
+                  Math.min(source.free, noted(source)), 0, Math.min(budget, span.part(later)));
           span.giveBack(later, amount);
-          moved += amount;
+          span.add(source, amount);
+          budget -= amount;
+          freed.merge(later, amount, Long::sum);
         }
       }
     }
-    return moved;
+    if (open != null) {
+      open.draw(undealt);
+    }
+    return freed;
   }
 
   void turnFinalUnlessWaiting(Set<Job> openHolds) {
-    if (hasEnded && spans.stream().allMatch(span -> span.holds.isEmpty())) {
+    if (!isCurrent() && spans.stream().allMatch(span -> span.holds.isEmpty())) {
       if (awaited == null) {
         awaited = new HashSet<>(openHolds);
       }
       awaited.retainAll(openHolds);
-      isFinal =
-          awaited.isEmpty()
-              || total(Span::overage) == 0
-              || sources().stream().allMatch(source -> noted(source) == 0);
+      boolean mayCallBack =
+          total(Span::overage) > 0 && sources().stream().anyMatch(source -> noted(source) > 0);
+      isFinal = hasEnded && (awaited.isEmpty() || !mayCallBack);
     }
   }
 
@@ -141,16 +175,8 @@ final class Period {
     return spans.stream().mapToLong(figure).sum();
   }
 
-  private long pay(ToLongFunction<Span> owed) {
-    long paid = 0;
-    for (Span span : spans) {
-      if (owed.applyAsLong(span) > 0) {
-        for (Source source : sources()) {
-          paid += span.draw(source, owed.applyAsLong(span));
-        }
-      }
-    }
-    return paid;
+  private void pay(ToLongFunction<Span> owed) {
+    spans.forEach(span -> span.draw(owed.applyAsLong(span)));
   }
 
   private long available(Source source) {

@@ -46,17 +46,17 @@ final class Purse {
       period.reachEverything();
       periods.remove(period);
       periods.add(period);
+      period.spans.add(new Span(this, period, ++spansMade));
+    } else if (limit.terms.size() < period.size.amount) {
       closeSpan();
     }
-    if (predecessor != null) {
+    if (predecessor != null && !periodOf(predecessor, nowMs).spans.isEmpty()) {
       share(periodOf(predecessor, nowMs), period);
     }
-    if (limit.terms.size() < period.size.amount) {
-      closeSpan();
-    }
+    boolean isCut = limit.terms.size() < period.size.amount;
     period.size.resize(limit.terms.size());
-    if (limit.terms.soft()) {
-      period.yieldPledges(period.size, Math.max(0, -period.size.free));
+    if (isCut || period.size.free < 0) {
+      period.yieldPledges(Long.MAX_VALUE, (_, _) -> {});
     }
     balance();
   }
@@ -81,13 +81,13 @@ final class Purse {
     if (grant == null) {
       return "not_found";
     }
-    end(grant);
+    takeBack(grant);
     balance();
-    return "taken_back " + (grant.isExpired ? 0 : grant.free);
+    return "taken_back " + grant.removed;
   }
 
   void takeBackAllCredit() {
-    credits.forEach(this::end);
+    credits.stream().filter(Source::isLive).forEach(this::takeBack);
     rollover = newBalance();
     balance();
   }
@@ -95,8 +95,8 @@ final class Purse {
   void expireCredit(long nowMs) {
     for (Source credit : credits) {
       if (credit.isLive() && credit.expiresAtMs == nowMs) {
+        end(credit);
         credit.isExpired = true;
-        closeSpan();
       }
     }
     balance();
@@ -128,20 +128,18 @@ final class Purse {
   /** Lets free room go where it belongs, until nothing moves. */
   void balance() {
     List<Period> unsettled = periods.stream().filter(period -> !period.isFinal).toList();
-    long moved;
+    List<Long> before;
     do {
-      moved = 0;
+      before = freeRoom(unsettled);
       for (int i = 0; i < unsettled.size(); i++) {
-        Period period = unsettled.get(i);
-        moved += period.repay() + period.relieveBySize();
-        Source into = period.size.balance;
-        if (into != null
-            && unsettled.stream().skip(i + 1L).noneMatch(it -> it.size.equals(period.size))) {
-          moved += period.size.rollOver(into, left(into));
+        Size size = unsettled.get(i).size;
+        unsettled.get(i).balance();
+        if (size.balance != null
+            && unsettled.stream().skip(i + 1L).noneMatch(it -> it.size.equals(size))) {
+          size.rollOver(size.balance, left(size.balance));
         }
       }
-      moved += dealOpenSpanAgain();
-    } while (moved > 0);
+    } while (!freeRoom(unsettled).equals(before));
     Set<Job> openHolds = new HashSet<>();
     unsettled.forEach(it -> it.spans.forEach(span -> openHolds.addAll(span.holds.keySet())));
     unsettled.forEach(period -> period.turnFinalUnlessWaiting(openHolds));
@@ -159,22 +157,15 @@ final class Purse {
           period.isFinal);
     }
     if (current != null && current.limit.isLive) {
-      figures.remaining(name, current.room());
+      figures.remaining(name, Math.max(0, current.room() - current.total(Span::debt)));
       current.sources().stream()
           .filter(source -> source.kind.compareTo(Source.Kind.PLAIN_GRANT) >= 0)
           .forEach(grant -> figures.left(name, grant.key, left(grant)));
     }
   }
 
-  /** The open span is only a total, so it always has the first sources that are free. */
-  private long dealOpenSpanAgain() {
-    long moved = 0;
-    if (current != null) {
-      for (Source source : current.sources()) {
-        moved += current.relieve(source, source.free, spansMade);
-      }
-    }
-    return moved;
+  private static List<Long> freeRoom(List<Period> some) {
+    return some.stream().flatMap(period -> period.sources().stream()).map(it -> it.free).toList();
   }
 
   /** A limit that comes back brings what its former size had paid. */
@@ -187,15 +178,25 @@ final class Purse {
     }
     to.size = from.size;
     if (from.endMs == to.endMs) {
-      to.plainGrants.addAll(from.plainGrants);
+      from.plainGrants.addAll(to.plainGrants);
+      to.plainGrants = from.plainGrants;
       to.refundedRoom = from.refundedRoom;
     }
   }
 
+  /** The end of a grant that final periods have used up changes nothing. */
   private void end(Source grant) {
-    if (grant.isLive()) {
-
+    grant.lastSpan = spansMade;
+    if (grant.free > 0
+        || periods.stream().anyMatch(it -> !it.isFinal && it.total(span -> span.part(grant)) > 0)) {
       closeSpan();
+    }
+  }
+
+  private void takeBack(Source grant) {
+    if (grant.isLive()) {
+      end(grant);
+      grant.removed = grant.free;
     }
     grant.isTakenBack = true;
   }
@@ -207,6 +208,7 @@ final class Purse {
 
   private void leaveCurrent() {
     if (current != null) {
+      current.pledgeToSoftHolds();
       current.noteWhatIsLeft();
     }
     current = null;
@@ -214,6 +216,7 @@ final class Purse {
 
   private void closeSpan() {
     if (current != null) {
+      current.pledgeToSoftHolds();
       current.spans.add(new Span(this, current, ++spansMade));
     }
   }

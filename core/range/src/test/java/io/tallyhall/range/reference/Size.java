@@ -14,9 +14,6 @@ final class Size extends Source {
 
   private long rolled;
 
-  /** What the cap has kept from rolling over. It gets no second chance. */
-  private long lapsed;
-
   Size() {
     super(Kind.SIZE, "size", Step.NEVER, 0);
   }
@@ -26,13 +23,13 @@ final class Size extends Source {
     amount = newAmount;
   }
 
-  long rollOver(Source into, long saved) {
-    long rolling = Math.max(0, Math.min(free - lapsed, cap - saved));
+  /** Once the cap has kept some of it back, no more rolls over. */
+  void rollOver(Source into, long saved) {
+    long rolling = Math.max(0, Math.min(free, cap - saved));
     free -= rolling;
     rolled += rolling;
     into.free += rolling;
-    lapsed = Math.max(0, free);
-    return rolling;
+    cap = free > 0 ? 0 : cap;
   }
 
   /** What has rolled over and could still be called back. */

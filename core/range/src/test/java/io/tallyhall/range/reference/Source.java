@@ -28,8 +28,12 @@ class Source {
   /** What is neither spent nor pledged. A cut can take a size's below 0. */
   long free;
 
+  int lastSpan = Integer.MAX_VALUE;
   boolean isExpired;
   boolean isTakenBack;
+
+  /** What a take-back found free, and what holds have given back since. */
+  long removed;
 
   Source(Kind kind, String key, long expiresAtMs, int firstSpan) {
     this.kind = kind;
@@ -40,6 +44,10 @@ class Source {
 
   boolean isLive() {
     return !isExpired && !isTakenBack;
+  }
+
+  boolean couldPayFor(Span span) {
+    return span.part(this) > 0 || (firstSpan <= span.number && span.number <= lastSpan);
   }
 
   long spare() {

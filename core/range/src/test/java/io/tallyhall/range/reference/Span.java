@@ -37,6 +37,9 @@ final class Span implements Tally {
   @Override
   public void hold(Job job, long more) {
     holds.merge(job, more, Long::sum);
+    if (!isOpen()) {
+      draw(more);
+    }
     purse.balance();
   }
 
@@ -46,13 +49,7 @@ final class Span implements Tally {
     holds.remove(job);
     work += amount;
     period.billed += amount;
-    Map<Source, Long> freed = shed(limit().terms.soft() ? -debt() : unused, lastSourceFirst());
-    period.repay();
-    period.relieveBySize();
-    freed.keySet().stream()
-        .filter(source -> source.kind != Source.Kind.SIZE)
-        .sorted(Source.PAYING_ORDER)
-        .forEach(grant -> period.relieve(grant, freed.get(grant), number + 1));
+    period.passOn(shed(limit().terms.soft() ? -debt() : unused), number + 1);
     purse.balance();
   }
 
@@ -62,20 +59,25 @@ final class Span implements Tally {
     if (period.hasEnded) {
       return;
     }
-    work -= amount;
     List<Source> order = lastSourceFirst();
     order.sort(Comparator.comparing(source -> source.isTakenBack));
-    shed(-debt(), order)
-        .forEach(
-            (source, freed) -> {
-              if (source.isExpired && !source.isTakenBack) {
-                period.giveBack(period.refundedRoom, freed);
-                purse.keepFree(period.refundedRoom);
-              } else if (source.isLive() && source.kind != Source.Kind.SIZE) {
-                purse.keepFree(source);
-              }
-            });
+    Map<Source, Long> freed = lastParts(amount - overage(), order);
+    for (Source source : freed.keySet()) {
+      if (!isOpen() && source.kind != Source.Kind.SIZE && !source.isTakenBack) {
+        purse.keepFree(source.isExpired ? period.refundedRoom : source);
+      }
+    }
+    work -= amount;
+    freed.forEach(
+        (source, part) -> {
+          giveBack(source, part);
+          period.giveBack(period.refundedRoom, source.isExpired && !source.isTakenBack ? part : 0);
+        });
     purse.balance();
+  }
+
+  boolean isOpen() {
+    return period.isCurrent() && equals(period.spans.getLast());
   }
 
   long held() {
@@ -105,13 +107,28 @@ final class Span implements Tally {
     return Math.clamp(pledges, 0, part(source));
   }
 
-  /** Takes as much of that amount as the source has for this period. */
+  /** Takes as much of that amount as its period can reach. */
+  void draw(long wanted) {
+    long left = wanted;
+    for (Source source : wanted > 0 ? period.sources() : List.<Source>of()) {
+      left -= draw(source, left);
+    }
+  }
+
   long draw(Source source, long wanted) {
     long amount = period.take(source, wanted);
     if (amount > 0) {
       parts.merge(source, amount, Long::sum);
     }
     return amount;
+  }
+
+  long giveAllBack() {
+    return sum(shed(Long.MAX_VALUE));
+  }
+
+  void add(Source source, long amount) {
+    giveBack(source, -amount);
   }
 
   void giveBack(Source source, long amount) {
@@ -126,12 +143,17 @@ final class Span implements Tally {
     return sources;
   }
 
-  private Map<Source, Long> shed(long surplus, List<Source> order) {
+  private Map<Source, Long> shed(long surplus) {
+    Map<Source, Long> freed = lastParts(surplus, lastSourceFirst());
+    freed.forEach(this::giveBack);
+    return freed;
+  }
+
+  private Map<Source, Long> lastParts(long surplus, List<Source> order) {
     Map<Source, Long> freed = new LinkedHashMap<>();
     for (Source source : order) {
       long amount = Math.min(surplus - sum(freed), part(source));
       if (amount > 0) {
-        giveBack(source, amount);
         freed.put(source, amount);
       }
     }

@@ -153,6 +153,8 @@ public sealed interface Step {
   enum Aside implements Step {
     READ,
     PAUSE,
+    /** The next call comes in the same millisecond as the last. */
+    AT_ONCE,
     SPLIT,
     MERGE,
     NEW_LEADERS

@@ -17,7 +17,7 @@ final class Subject {
     final Limit limit;
     final long endMs;
     @Nullable Counter successor;
-    long size;
+    final long size;
     long used;
     long overage;
     long refunded;
@@ -56,10 +56,12 @@ final class Subject {
 
     @Override
     public void refund(long amount, long nowMs) {
-      subject.counter(limit, nowMs).refunded += amount;
       if (nowMs < endMs) {
+        refunded += amount;
         roomBack += amount;
         repay();
+      } else {
+        subject.counter(limit.latest(), nowMs).refunded += amount;
       }
     }
 
@@ -73,7 +75,7 @@ final class Subject {
     }
 
     @Override
-    public Tally latest() {
+    public Counter latest() {
       return successor == null ? this : successor.latest();
     }
 
@@ -95,13 +97,14 @@ final class Subject {
 
   /** The predecessor's counter becomes this limit's, with its holds. */
   void enter(Limit limit, @Nullable Limit predecessor, long nowMs) {
-    Counter counter = counter(limit, nowMs);
-    if (predecessor != null && !predecessor.equals(limit)) {
-      Counter former = counter(predecessor, nowMs);
-      counters.remove(former);
-      former.foldInto(counter);
+    Counter counter = new Counter(this, limit, limit.endOfPeriod(nowMs));
+    for (Limit former : predecessor == null ? List.of(limit) : List.of(limit, predecessor)) {
+      Counter last = counter(former, nowMs).latest();
+      if (!last.equals(counter) && last.endMs > nowMs) {
+        last.foldInto(counter);
+      }
     }
-    counter.size = sizeOf(limit);
+    counters.addFirst(counter);
     counter.repay();
   }
 
