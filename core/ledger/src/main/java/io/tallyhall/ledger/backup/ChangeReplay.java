@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes again the changes that a workspace's images lack. Its limits are all defined first. Each
- * resize and grant is then noted for its periods, whose limits are worked out once the work is in.
+ * Makes again the changes that a workspace's images lack. Its limits are all defined first, and
+ * each change then becomes one of the {@link Events}.
  */
 final class ChangeReplay {
   /**
@@ -59,7 +59,8 @@ final class ChangeReplay {
         budgets.periods().fix(known.name(), known.period(), budgets.homes().timeMs());
       }
     }
-    Stream.concat(sorted.superseded.stream(), sorted.present.stream()).forEach(budgets::noteImaged);
+    Stream.concat(sorted.superseded.stream(), sorted.present.stream())
+        .forEach(budgets.events()::noteImaged);
     made.forEach(each -> report.attempt(each.change.line().place(), () -> apply(each)));
     report.changes += made.size();
   }
@@ -82,9 +83,9 @@ final class ChangeReplay {
     LimitSet before = history.latest();
     if (!change.defined()) {
       history.make(change, mayStandForAReplacement(line, idle) || doubts.isAbout(line.name()));
-      history.continueCounters(line.name(), budgets.takeovers().predecessorOf(line), change.atMs());
+      history.continueCounters(line.name(), budgets.events().predecessorOf(line), change.atMs());
     } else if (!line.isGrant()) {
-      budgets.replaySizesOf(line.name());
+
       history.noteImaged(change, true);
     }
     made.add(new Made(change, before));
@@ -98,7 +99,7 @@ final class ChangeReplay {
     if (change.line().request() instanceof Request.PutLimit put) {
       Limit limit = budgets.limitSet().find(put.name(), put.spec());
       if (limit != null) {
-        budgets.resize(limit.id(), change);
+        budgets.events().addPut(change, limit, each.before.live(put.name()));
         Limit old = each.before.find(put.name(), put.spec());
         if (old != null
             && (change.defined()
@@ -110,8 +111,10 @@ final class ChangeReplay {
     } else if (change.line().request() instanceof Request.Grant grant) {
       MergedBudget budget =
           budgetOf(change, change.defined() ? null : each.before.live(grant.name()));
-      budgets.grant(budget, change);
+      budgets.events().addGrant(change, budget, each.before.live(grant.name()));
       keys.addGrant(change, budget.period);
+    } else {
+      budgets.events().addDelete(change);
     }
   }
 

@@ -101,14 +101,14 @@ final class FilledLines {
   }
 
   /** Notes each PUT that brought a deleted limit back on another calendar. */
-  void addTo(Takeovers takeovers) {
+  void addTo(Events events) {
     LoggedChange.only(ChangeLine.class, log)
         .forEach(
             line -> {
               Put put = puts.get(Id.of(line));
               Limit old = put == null ? null : put.filled.predecessor();
               if (old != null) {
-                takeovers.add(filled(line), old.spec());
+                events.notePredecessor(filled(line), old.spec());
               }
             });
   }

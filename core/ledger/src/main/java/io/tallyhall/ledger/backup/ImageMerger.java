@@ -68,9 +68,7 @@ public final class ImageMerger {
   private @Nullable Bounds current;
 
   /** By the last image of a range that had been used, which shows the old cluster's format. */
-  private boolean cutsFall = true;
-
-  private ChangeRule changeRule = ChangeRule.FORMAT_7;
+  private int format = 7;
 
   public ImageMerger(MergeInput input) {
     this.input = input;
@@ -142,7 +140,8 @@ public final class ImageMerger {
   public void addPlans(Bounds bounds, List<byte[]> pieces) {
     Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
     noteFormatOf(image);
-    plans = new PlanHistory(image.plans(), image.timeMs(), changeRule, input, report);
+    plans =
+        new PlanHistory(image.plans(), image.timeMs(), ChangeRule.of(format >= 7), input, report);
   }
 
   /** Before the image of those positions is added: it may lack the usage of keys since then. */
@@ -190,8 +189,7 @@ public final class ImageMerger {
 
   private void noteFormatOf(Ledger image) {
     if (image.timeMs() != 0) {
-      cutsFall = image.usesFormat6();
-      changeRule = ChangeRule.of(image.usesFormat7());
+      format = image.usesFormat7() ? 7 : image.usesFormat6() ? 6 : 5;
     }
   }
 
@@ -301,7 +299,10 @@ public final class ImageMerger {
       names.forEach(this::workspace);
     }
     List<RestoreItem> items = new ArrayList<>();
-    plans = plans == null ? new PlanHistory(new Plans(), 0, changeRule, input, report) : plans;
+    plans =
+        plans == null
+            ? new PlanHistory(new Plans(), 0, ChangeRule.of(format >= 7), input, report)
+            : plans;
     if (used.contains(PlanChange.POSITION)) {
       items.addAll(plans.items());
     }
@@ -336,6 +337,6 @@ public final class ImageMerger {
         name,
         _ ->
             new WorkspaceMerger(
-                name, input, changes.getOrDefault(name, List.of()), report, cutsFall, changeRule));
+                name, input, changes.getOrDefault(name, List.of()), report, format));
   }
 }

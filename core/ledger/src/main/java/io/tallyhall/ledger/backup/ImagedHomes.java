@@ -1,8 +1,9 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Adjustments;
 import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.PastChange;
@@ -86,26 +87,30 @@ final class ImagedHomes {
     return grants;
   }
 
-  Adjustments adjustmentsOf(MergedBudget budget) {
-    Account home = keeperOf(budget);
-    return home == null
-        ? Adjustments.NONE
-        : home.preview(budget.limit, budget.period.middleMs()).pool().adjustments();
+  boolean isLost() {
+    return homes.isEmpty();
+  }
+
+  /** Some image must have the limit. */
+  Pool poolOf(MergedBudget budget) {
+    return requireNonNull(keeperOf(budget)).preview(budget.limit, budget.period.middleMs()).pool();
   }
 
   /** Home is copied before its holders, so a cut that had settled by then binds them all. */
-  boolean isCutInEveryImage(MergedBudget budget, LimitSet imaged) {
-    Account home = keeperOf(budget);
-    if (budget.isSoft() && home != null) {
-      return !home.preview(budget.limit, budget.period.middleMs()).pool().isBeingCut();
-    } else if (homes.isEmpty() || budget.limit >= homes.getLast().limitSet().limits().size()) {
+  boolean isCutInEveryImage(MergedBudget budget) {
+    Account first = homes.getLast();
+    if (budget.limit >= first.limitSet().limits().size()) {
       return false;
     }
-    Account first = homes.getLast();
     Pool pool = first.preview(budget.limit, budget.period.middleMs()).pool();
     return pool.falls()
         && !pool.isBeingCut()
-        && first.limitSet().limit(budget.limit).equals(imaged.limit(budget.limit));
+        && first.limitSet().limit(budget.limit).equals(limits().limit(budget.limit));
+  }
+
+  /** Whether a limit of that name had credit or a rollover. */
+  boolean hasCredit(String name) {
+    return !homes.isEmpty() && !homes.getFirst().credits().of(name).isEmpty();
   }
 
   /** The newest that has the period stored, or else the limit. Null if none has. */

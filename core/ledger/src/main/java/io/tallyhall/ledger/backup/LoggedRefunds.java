@@ -66,7 +66,6 @@ final class LoggedRefunds {
     }
   }
 
-  /** Must come before any period's limit is worked out. */
   void count(MergeReport report) {
     for (WorkLine line : lines) {
       report.attempt(line.place(), () -> report.count(count(line)));
@@ -113,8 +112,12 @@ final class LoggedRefunds {
       Limit limit = budgets.limitSet().limit(id);
       MergedBudget budget = budgets.periods().at(id, line.timeMs());
       Refunded refunded = new Claim.Refund(cost, bill.decidedAtMs).in(limit, budget.period);
-      if (limit.spec().isPooled()) {
-        budget.refund(line.timeMs(), refunded);
+      if (limit.spec().isPooled() && line.timeMs() <= budgets.startMs()) {
+        budget.count(refunded);
+      } else if (limit.spec().isPooled()) {
+        budgets
+            .events()
+            .addRefund(line.place(), budget, refunded.amount(), bill.decidedAtMs, line.timeMs());
       } else {
         biller.subjects().refund(bill.party, budget, line.timeMs(), refunded);
       }

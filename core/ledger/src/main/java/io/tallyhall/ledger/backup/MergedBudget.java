@@ -3,50 +3,32 @@ package io.tallyhall.ledger.backup;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.SoleLedger;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.LimitKind;
-import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.budget.Refunded;
+import io.tallyhall.ledger.budget.Standing;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** One limit's totals for one period, over all holders, and the logged work that fell into it. */
 final class MergedBudget {
-  /** No hold is open for longer, even through an outage. */
-  private static final long LONGEST_HOLD_MS = Rules.MAX_TTL_MS + WorkBiller.MISDATED_MS;
-
-  /**
-   * Logged work. That of a hold was done at some time after {@code timeMs}.
-   *
-   * @param covered the part that an open hold of the images had
-   * @param fitted the part that is known to be no overage
-   */
-  private record Work(
-      long timeMs, long amount, long covered, long fitted, boolean isCharge, boolean mayHaveHeld) {
-    boolean endedBefore(TimedChange change) {
-      return endedBefore(change.fromMs());
-    }
-
-    boolean endedBefore(long instantMs) {
-      return timeMs + (mayHaveHeld ? LONGEST_HOLD_MS : 0) < instantMs;
-    }
-  }
-
-  /** An open hold of the images that no line has ended. */
-  private record Open(long expiresAtMs, long amount) {}
+  /** What one holder's image adds to the totals. */
+  private record Share(long imageMs, long used, long overage) {}
 
   final int limit;
+  final String name;
+  final Period period;
+  final MergedWindow window;
   private final String meter;
   private final LimitKind kind;
-  final Period period;
 
   /** Whether the true usage may be more than the images have. */
   boolean unsure;
@@ -54,46 +36,29 @@ final class MergedBudget {
   /** Whether this machine's zone rules have placed the period, and not the old cluster's. */
   boolean isComputed;
 
-  /** The lines that the images lack. */
-  private final List<Work> added = new ArrayList<>();
+  /** Whether anything was counted in it by home's last image, or by any holder's. */
+  boolean isImaged;
 
-  /** Where keys were lost: all the lines, billed before or not. */
-  private final List<Work> logged = new ArrayList<>();
+  /** What the images' usage lacks. */
+  private final List<Work> works = new ArrayList<>();
 
-  /** When holds began whose end the images lack. */
-  private final List<Long> holdsBeganMs = new ArrayList<>();
+  /** The other lines, where keys were lost or a holder's image is later than home's. */
+  private final List<Work> unbilled = new ArrayList<>();
 
-  private final List<Open> open = new ArrayList<>();
-
-  /** By time, the room that refunds which the images lack have given back. */
-  final NavigableMap<Long, Long> roomGivenBack = new TreeMap<>();
-
-  /** By the time of each holder's image, the work that it has. Home's comes before every event. */
-  private final NavigableMap<Long, Long> workByImage = new TreeMap<>();
-
-  /** From each instant on, what credit and rollover added to the cap that the images have. */
-  final NavigableMap<Long, Long> creditSince = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
-
-  private Refunded imagedRefunds = Refunded.NONE;
-  private Refunded loggedRefunds = Refunded.NONE;
+  private final List<Share> shares = new ArrayList<>();
+  private Refunded refunded = Refunded.NONE;
   private long used;
   private long overage;
-  private long held;
-  private long holds;
 
-  /** On a soft limit, beside its budget. */
-  private long heldUnpaid;
-
-  final MergedWindow window;
+  /** Where keys were lost: the sum of all the lines, billed before or not. */
+  private long logged;
 
   /** What home has repaid of the overage of holders that are still to be added. */
   private long repaid;
 
-  /** How much of the added work has been given its answer. */
-  private long answered;
-
   MergedBudget(Limit limit, Period period) {
     this.limit = limit.id();
+    name = limit.name();
     meter = limit.spec().meter();
     kind = LimitKind.of(limit.spec());
     this.period = period;
@@ -102,214 +67,167 @@ final class MergedBudget {
 
   /** Overage that home has repaid has been read as used, so it must stay so. */
   void add(Allotment holder, long imageMs) {
-    workByImage.merge(
-        imageMs, sum(holder.counters().used(), holder.counters().overage()), MergedBudget::sum);
-    imagedRefunds = imagedRefunds.plus(holder.counters().refunded());
+    BudgetCounters own = holder.counters();
+    count(own.refunded());
     repaid += holder.repaid();
-    overage = sum(overage, holder.counters().overage());
-    long moved = Math.min(repaid, overage);
-    used += holder.counters().used() + moved;
-    overage -= moved;
+    long moved = Math.min(repaid, own.overage());
     repaid -= moved;
+    shares.add(new Share(imageMs, own.used() + moved, own.overage() - moved));
+    used += shares.getLast().used;
+    overage = sum(overage, shares.getLast().overage);
   }
 
-  /** {@code imagedHold} is what the line's hold has in the images, or 0. */
-  void bill(WorkLine line, long amount, long imagedHold, boolean wasHeld) {
+  /** For a refund whose room home's last image has. */
+  void count(Refunded refund) {
+    isImaged = true;
+    refunded = refunded.plus(refund);
+  }
+
+  /**
+   * @param hold the line's open hold in the images, if it has one in this period
+   * @param held what that holds
+   */
+  void bill(WorkLine line, long amount, @Nullable Hold hold, long held, boolean wasHeld) {
     window.bill(amount, line.timeMs(), wasHeld);
-    added.add(workOf(line, amount, Math.min(amount, imagedHold), wasHeld));
+    if (keepsWork()) {
+      Work work = workOf(line, line.timeMs(), amount, Math.min(amount, held), wasHeld);
+      works.add(
+          hold == null
+              ? work
+              : new Work(
+                  Work.Kind.IMAGED_HOLD,
+                  line,
+                  hold.decidedAtMs(),
+                  amount,
+                  work.fitted(),
+                  held,
+                  line.timeMs(),
+                  work.endsByMs()));
+    }
   }
 
-  void noteLogged(WorkLine line, long amount, boolean mayBeHeld) {
-    logged.add(workOf(line, amount, 0, mayBeHeld));
+  /** For a hold that billed nothing here. */
+  void release(WorkLine line, long timeMs, long held, boolean isInAnImage) {
+    if (keepsWork()) {
+      works.add(
+          Work.ofHold(
+              isInAnImage ? Work.Kind.IMAGED_HOLD : Work.Kind.RELEASED_HOLD,
+              line,
+              timeMs,
+              0,
+              0,
+              held));
+    }
   }
 
-  void refund(long timeMs, Refunded refunded) {
-    loggedRefunds = loggedRefunds.plus(refunded);
-    roomGivenBack.merge(timeMs, refunded.room(), MergedBudget::sum);
+  /** For an open hold of the images that no line ends. */
+  void keep(Hold hold, long held, long reported) {
+    long lastMs = hold.expiresAtMs() - 1;
+    long size = isSoft() ? held : kind.need(Use.HOLD, 0, held);
+    works.add(
+        new Work(
+            Work.Kind.OPEN_HOLD,
+            hold,
+            hold.decidedAtMs(),
+            kind.billed(reported),
+            0,
+            size,
+            lastMs,
+            lastMs));
   }
 
-  /** Without the room that refunds had given back by then. */
-  long lessRefundsBy(TimedChange change, long taken) {
-    return Math.max(
-        0,
-        taken
-            - roomGivenBack.headMap(change.atMs(), true).values().stream()
-                .reduce(imagedRoom(), MergedBudget::sum));
+  /** {@code isBilled} if it was given to {@link #bill} too. */
+  void noteLogged(WorkLine line, long timeMs, long amount, boolean mayBeHeld, boolean isBilled) {
+    logged = sum(logged, kind.billed(amount));
+    if (!isBilled && keepsWork()) {
+      unbilled.add(workOf(line, timeMs, amount, 0, mayBeHeld));
+    }
   }
 
-  long roomGivenBackAfter(long timeMs) {
-    return roomGivenBack.tailMap(timeMs, false).values().stream().reduce(0L, MergedBudget::sum);
+  /**
+   * Once every line is noted. The images and the log each count no work twice, so where keys were
+   * lost the greater of them stands. What holders used after home's image is made again as well,
+   * since home's events may lie before it. Both are taken to be the newest lines.
+   */
+  void finish(long startMs) {
+    long known =
+        works.stream()
+            .filter(it -> it.kind() != Work.Kind.OPEN_HOLD)
+            .mapToLong(Work::amount)
+            .reduce(sum(used, overage), MergedBudget::sum);
+    long missing = unsure ? Math.max(0, logged - known) : 0;
+    List<Share> later =
+        shares.stream().filter(it -> it.imageMs > startMs && period.endMs() > startMs).toList();
+    long laterUsed = later.stream().mapToLong(Share::used).sum();
+    long laterOverage = later.stream().mapToLong(Share::overage).reduce(0, MergedBudget::sum);
+    long undated = laterUsed + laterOverage;
+    unbilled.sort(Comparator.comparingLong(Work::timeMs));
+    used -= laterUsed;
+    overage = Math.max(0, overage - laterOverage);
+    for (Work line : unbilled.reversed()) {
+      if (missing + undated > 0) {
+        // An earlier line may be one that the images have.
+        Work part = line.part(missing + undated, line.timeMs() > startMs ? line.fitted() : 0);
+        long ofHolders = Math.max(0, part.amount() - missing);
+        missing -= part.amount() - ofHolders;
+        undated -= ofHolders;
+        works.add(part);
+      }
+    }
+    if (undated > 0) {
+      long fromMs = period.isEndless() ? startMs : Math.max(startMs, period.startMs());
+      long byMs = later.stream().mapToLong(Share::imageMs).max().orElseThrow();
+      long fitted = isSoft() ? 0 : Math.max(0, undated - laterOverage);
+      works.add(
+          new Work(Work.Kind.UNDATED_USAGE, this, fromMs, undated, fitted, undated, fromMs, byMs));
+    }
   }
 
-  long imagedRoom() {
-    return imagedRefunds.room();
+  /** Gives each piece of work its final bounds in time, and puts them in order. */
+  void place(UnaryOperator<Work> placing) {
+    works.replaceAll(placing);
+    works.sort(Comparator.comparingLong(Work::timeMs));
   }
 
-  void noteHold(long beganMs) {
-    holdsBeganMs.add(beganMs);
+  List<Work> works() {
+    return works;
   }
 
-  void noteOpen(Hold hold, long amount) {
-    noteHold(hold.decidedAtMs());
-    open.add(new Open(hold.expiresAtMs(), isSoft() ? amount : kind.need(Use.HOLD, 0, amount)));
+  /** The usage and refunds that {@link #works} come on top of. */
+  BudgetCounters counters() {
+    return new BudgetCounters(0, used, 0, 0, overage, refunded);
   }
 
-  boolean hasRoomForHold(long amount, PeriodLimit allowed) {
-    long need = kind.need(Use.HOLD, 0, amount);
-    return need == 0 || allowed.hasRoomForHolds(used, held + need);
+  long imagedUsed() {
+    return shares.stream().mapToLong(Share::used).sum();
   }
 
-  long held() {
-    return held;
-  }
-
-  Pool pool(PeriodLimit allowed) {
-    return allowed.pool(used, held).with(window.merged());
-  }
-
-  void hold(long amount) {
-    held += kind.need(Use.HOLD, 0, amount);
-    heldUnpaid = sum(heldUnpaid, isSoft() ? amount : 0);
-    holds++;
+  Standing standingIn(SoleLedger ledger) {
+    return ledger.standing(limit, period.middleMs());
   }
 
   boolean isSoft() {
     return kind.isSoft();
   }
 
-  long imagedWork() {
-    return sum(used, overage);
+  /** False for a window, and where each subject counts alone. */
+  boolean keepsWork() {
+    return kind.billed(1) > 0;
   }
 
-  boolean hasAddedWork() {
-    return !added.isEmpty();
+  boolean hasLoggedWork() {
+    return works.stream().anyMatch(it -> it.amount() > 0 && it.source() instanceof WorkLine);
   }
 
-  /** All that is known to have been done, whether or not it fitted. */
-  long work() {
-    return total(sum(used, overage), Work::amount);
-  }
-
-  /** With the open holds that last until then. */
-  long takenAt(long timeMs) {
-    return open.stream()
-        .filter(hold -> hold.expiresAtMs >= timeMs)
-        .mapToLong(Open::amount)
-        .reduce(work(), MergedBudget::sum);
-  }
-
-  /** What must have fitted, since a charge is never overage. */
-  long allowed() {
-    return total(used, work -> work.isCharge ? work.amount : 0);
-  }
-
-  /** As {@link #allowed}, with what holds and logged shortfalls show to have fitted. */
-  long fitted() {
-    return total(used, Work::fitted);
-  }
-
-  /** If nothing was free from the images on, only their holds can have added to what is used. */
-  long mostUsed(boolean nothingWasFree) {
-    return nothingWasFree && !unsure ? total(used, Work::covered) : work();
-  }
-
-  long leastTakenAt(TimedChange cut) {
-    return total(imagedBefore(cut), work -> work.endedBefore(cut) ? work.amount : 0);
-  }
-
-  /** The part of that which is known to be no overage. */
-  long leastFittedAt(TimedChange change) {
-    return total(used, work -> work.endedBefore(change) ? work.fitted : 0);
-  }
-
-  /** With what the holds of that moment went on to cover. */
-  long leastUsedIfNoneOwedAt(TimedChange cut) {
-    return total(
-        imagedBefore(cut),
-        work -> work.endedBefore(cut) ? work.amount : work.timeMs < cut.fromMs() ? work.fitted : 0);
-  }
-
-  private long imagedBefore(TimedChange cut) {
-    return cut.defined() ? used : sum(used, overage);
-  }
-
-  /** No log says what a hold held, or when it ended. */
-  long mostTakenAt(TimedChange cut) {
-    return mayHaveHeldAt(cut) ? Rules.MAX_AMOUNT : workBegunBy(cut);
-  }
-
-  boolean mayHaveHeldAt(TimedChange cut) {
-    return cut.defined()
-        || holdsBeganMs.stream()
-            .anyMatch(ms -> ms <= cut.throughMs() && ms + LONGEST_HOLD_MS >= cut.fromMs());
-  }
-
-  boolean mayHaveHeldAt(long timeMs) {
-    return holdsBeganMs.stream().anyMatch(ms -> ms <= timeMs && ms + LONGEST_HOLD_MS >= timeMs);
-  }
-
-  long workBegunBy(TimedChange cut) {
-    return workBegunBy(cut.throughMs());
-  }
-
-  long workBegunBy(long timeMs) {
-    return total(sum(used, overage), work -> work.timeMs <= timeMs ? work.amount : 0);
-  }
-
-  long workEndedBefore(long timeMs) {
-    long imaged = workByImage.headMap(timeMs, true).values().stream().reduce(0L, MergedBudget::sum);
-    return total(imaged, work -> work.endedBefore(timeMs) ? work.amount : 0);
-  }
-
-  /** The overage that stays once the holds are released; 0 unless the log has added to it. */
-  long excessOver(long cap) {
-    return hasAddedWork() || unsure ? Math.max(0, work() - Math.max(cap, used)) : 0;
-  }
-
-  /** How much of the next added line fitted, as far as the lines' order tells. */
-  long answer(long amount, long cap) {
-    long free = Math.max(0, cap - used - held - overage - answered);
-    long need = kind.paid(Use.RECORD, 0, amount, 0);
-    answered = sum(answered, need);
-    return amount - kind.shortfall(Use.RECORD, need, free, free);
-  }
-
-  BudgetCounters counters(long cap) {
-    long owed = Math.max(0, work() - used);
-    long room = Math.max(0, cap - used - held);
-    // Nothing may be free beside overage, or a split during the restore would hand it out.
-    long paid = Math.min(room, owed);
-    return new BudgetCounters(
-        room - paid,
-        used + paid,
-        held + heldUnpaid,
-        holds,
-        owed - paid,
-        imagedRefunds.plus(loggedRefunds));
-  }
-
-  /**
-   * The images and the log each count no work twice, so neither does the greater of them. It is
-   * exact if the log has the whole period.
-   */
-  private long total(long imaged, ToLongFunction<Work> part) {
-    long known = sumOf(added, part, imaged);
-    return unsure ? Math.max(known, sumOf(logged, part, 0)) : known;
-  }
-
-  private static long sumOf(List<Work> lines, ToLongFunction<Work> part, long start) {
-    return lines.stream().mapToLong(part).reduce(start, MergedBudget::sum);
-  }
-
-  private Work workOf(WorkLine line, long amount, long covered, boolean mayHaveHeld) {
-
-    return new Work(
-        line.timeMs(),
-        kind.billed(amount),
-        kind.billed(covered),
-        isSoft() ? 0 : kind.billed(fitted(line, amount, covered, mayHaveHeld)),
-        line.op() == Op.CHARGE && !mayHaveHeld && !isSoft(),
-        mayHaveHeld);
+  private Work workOf(WorkLine line, long timeMs, long amount, long covered, boolean mayHaveHeld) {
+    long fitted = fitted(line, amount, covered, mayHaveHeld);
+    // What a hold covers fits every limit.
+    long mostCovered = line.shortfall().toMap().containsKey(meter) ? fitted : amount;
+    return mayHaveHeld
+        ? Work.ofHold(
+            Work.Kind.UNSIZED_HOLD, line, timeMs, amount, isSoft() ? 0 : fitted, mostCovered)
+        : new Work(
+            Work.Kind.AT_ONCE, line, timeMs, amount, isSoft() ? 0 : fitted, 0, timeMs, timeMs);
   }
 
   /** The part of the line's amount that is known to be no overage. */
@@ -321,7 +239,7 @@ final class MergedBudget {
         : Math.max(endedItsHold ? covered : 0, line.leastFitted(meter, amount));
   }
 
-  private static long sum(long one, long other) {
+  static long sum(long one, long other) {
     return Math.min(Rules.MAX_AMOUNT, one + other);
   }
 }

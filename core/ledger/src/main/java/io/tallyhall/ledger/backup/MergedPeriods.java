@@ -3,6 +3,7 @@ package io.tallyhall.ledger.backup;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -14,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The periods of a workspace's limits: those of all its holders, and those that the logs open. */
@@ -27,13 +29,10 @@ final class MergedPeriods {
     this.limitSet = limitSet;
   }
 
-  boolean isLast(MergedBudget budget) {
-    return periodsOf(budget.limit).higherKey(budget.period.startMs()) == null;
-  }
-
-  List<MergedBudget> of(String name) {
-    return all().stream()
-        .filter(budget -> limitSet.get().limit(budget.limit).name().equals(name))
+  /** Those that admitted the hold. */
+  List<MergedBudget> of(Hold hold) {
+    return IntStream.range(0, hold.limits().length)
+        .mapToObj(i -> at(hold.limits()[i], hold.periods().get(i), hold.decidedAtMs()))
         .toList();
   }
 
@@ -48,11 +47,12 @@ final class MergedPeriods {
         .toList();
   }
 
-  long idlePeriodsAfter(MergedBudget budget) {
-    Long nextMs = periodsOf(budget.limit).higherKey(budget.period.startMs());
-    return nextMs == null
-        ? 0
-        : limitSet.get().limit(budget.limit).spec().periodsIn(nextMs - budget.period.endMs());
+  /** Opens no budget. Throws {@link InvalidRequestException} if the zone is unknown here. */
+  Period periodToOpen(int id, long timeMs) {
+    MergedBudget stored = find(id, timeMs);
+    return stored != null
+        ? stored.period
+        : calendarPeriod(limitSet.get().limit(id), gapAround(id, timeMs), timeMs);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.tallyhall.api.HoldState;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Per;
+import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.Hold;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,19 +109,19 @@ record WorkBiller(
     requireNonNull(asked, "a meter that has had a limit has an index");
     boolean held = hold != null || line.mayHaveHeld();
     doubtItsCall(line, hold);
+    List<MergedBudget> holdsIn =
+        new ArrayList<>(hold == null ? List.of() : budgets.periods().of(hold));
     List<MergedBudget> met = new ArrayList<>();
     for (int limit : limits) {
       MergedBudget budget = budgets.periods().at(limit, line.timeMs());
       met.add(budget);
-      if (held) {
-        budget.noteHold(line.timeMs());
-      }
+
       if (inDoubt) {
         budget.unsure = true;
       } else {
-        boolean commits = hold != null && IntStream.of(hold.limits()).anyMatch(id -> id == limit);
-        long imagedHold = hold != null && commits ? limitSet.amountOn(limit, hold.cost()) : 0;
-        budget.bill(line, limitSet.amountOn(limit, asked), imagedHold, held);
+        Hold commits = holdsIn.remove(budget) ? hold : null;
+        long imagedHold = commits == null ? 0 : limitSet.amountOn(limit, commits.cost());
+        budget.bill(line, limitSet.amountOn(limit, asked), commits, imagedHold, held);
       }
       Per level = limitSet.limit(limit).spec().per();
       if (!Details.partyOf(work().detailsOf(line, hold)).names(level)) {
@@ -139,6 +141,9 @@ record WorkBiller(
             budget.period,
             "the op of " + line.place() + ", whose record key's line may be the same work");
       }
+    }
+    if (hold != null) {
+      holdsIn.forEach(budget -> release(line, hold, budget));
     }
     return met;
   }
@@ -205,8 +210,11 @@ record WorkBiller(
 
   /** The records of a billed line's keys. Once all lines are billed, and in their order. */
   List<RestoreItem.OfRecord> answer(
-      WorkLine line, @Nullable Hold hold, List<MergedBudget> countedIn) {
-    return recordsOf(line, hold, countedIn).stream()
+      WorkLine line,
+      @Nullable Hold hold,
+      List<MergedBudget> countedIn,
+      ToLongBiFunction<MergedBudget, Long> fitted) {
+    return recordsOf(line, hold, countedIn, fitted).stream()
         .map(record -> placed(record, line, hold))
         .toList();
   }
@@ -243,15 +251,19 @@ record WorkBiller(
     return bill != null && bill.isAddition() ? bill.holdMs() : line.timeMs();
   }
 
-  private List<RestoreItem.OfRecord> recordsOf(
-      WorkLine line, @Nullable Hold hold, List<MergedBudget> countedIn) {
+  /** Counts the line for its subject too. */
+  private Fit fitOf(
+      WorkLine line,
+      @Nullable Hold hold,
+      List<MergedBudget> countedIn,
+      ToLongBiFunction<MergedBudget, Long> fitted) {
     LimitSet limitSet = budgets.limitSet();
     Cost asked = requireNonNull(limitSet.costOf(line.amounts()));
     Fit fit = Fit.of(asked);
     for (MergedBudget budget : countedIn) {
       long amount = limitSet.amountOn(budget.limit, asked);
       long held = hold == null ? 0 : limitSet.amountOn(budget.limit, hold.cost());
-      long fits = budget.answer(amount, budgets.limitOf(budget).capAt(line.timeMs()));
+      long fits = fitted.applyAsLong(budget, amount);
       fits =
           Math.min(
               fits,
@@ -264,7 +276,16 @@ record WorkBiller(
                   input.clockErrorMs()));
       fit = fit.within(limitSet.limit(budget.limit), Math.max(fits, held));
     }
-    fit = line.shortfall().isEmpty() ? fit : asLogged(line, fit, countedIn);
+    return line.shortfall().isEmpty() ? fit : asLogged(line, fit, countedIn);
+  }
+
+  private List<RestoreItem.OfRecord> recordsOf(
+      WorkLine line,
+      @Nullable Hold hold,
+      List<MergedBudget> countedIn,
+      ToLongBiFunction<MergedBudget, Long> fitted) {
+    Cost asked = requireNonNull(budgets.limitSet().costOf(line.amounts()));
+    Fit fit = fitOf(line, hold, countedIn, fitted);
     ReportedWork.Bill bill = reported.billOf(line);
     if (bill != null && bill.isAddition()) {
       return reported.recordAddition(line, asked, fit);
@@ -318,18 +339,58 @@ record WorkBiller(
     if (hold == null && work().recordAt(line.position()) != null) {
       return null;
     }
-    for (String meter : line.amounts().toMap().keySet()) {
-      List<Limit> met = new ArrayList<>(budgets.history().liveAt(line.timeMs(), on(meter)));
-      budgets.history().racing(line.timeMs(), meter).stream()
-          .map(each -> budgets.limitSet().limit(each.limit()))
-          .forEach(met::add);
-      met.forEach(limit -> budgets.periods().at(limit.id(), line.timeMs()).noteHold(line.timeMs()));
+    if (hold != null) {
+      budgets.periods().of(hold).forEach(budget -> release(line, hold, budget));
+    } else {
+      line.amounts()
+          .toMap()
+          .forEach(
+              (meter, held) -> {
+                for (Limit limit : budgets.history().metAt(line.timeMs(), on(meter))) {
+                  budgets
+                      .periods()
+                      .at(limit.id(), line.timeMs())
+                      .release(line, line.timeMs(), held, false);
+                }
+              });
     }
     Cost cost = hold == null ? budgets.limitSet().costOf(line.amounts()) : hold.terms().reserved();
     if (cost == null || (hold == null && line.timeMs() <= gaps.forgottenThroughMs())) {
       return null;
     }
     return placed(unused(line, hold, cost, HoldState.RELEASED), line, hold);
+  }
+
+  private void release(WorkLine line, Hold hold, MergedBudget budget) {
+    budget.release(
+        line, hold.decidedAtMs(), budgets.limitSet().amountOn(budget.limit, hold.cost()), true);
+  }
+
+  /** The record of a hold of the images that no line ends, and that expired then. */
+  RestoreItem.OfRecord expire(
+      String workspace, Hold hold, long timeMs, ToLongBiFunction<MergedBudget, Long> fitted) {
+    Cost totals = hold.terms().totals();
+    KeyRecord record =
+        new KeyRecord.Unused(hold.decidedAtMs(), timeMs, hold.cost(), HoldState.EXPIRED);
+    if (totals != null) {
+      LimitSet limitSet = budgets.limitSet();
+      var line =
+          new WorkLine(
+              "",
+              workspace,
+              new String(hold.key(), UTF_8),
+              limitSet.amountsOf(totals),
+              hold.decidedAtMs(),
+              Op.COMMIT);
+      List<MergedBudget> countedIn = budgets.periods().of(hold);
+      countedIn.forEach(
+          budget -> budget.window.bill(limitSet.amountOn(budget.limit, totals), timeMs, true));
+      record =
+          hold.terms()
+              .committed(totals, Command.Commit.Form.PLAIN)
+              .with(fitOf(line, hold, countedIn, fitted));
+    }
+    return new RestoreItem.OfRecord(hold.position(), timeMs, record, hold.details());
   }
 
   private static RestoreItem.OfRecord unused(
@@ -420,7 +481,7 @@ record WorkBiller(
       if (amount > 0) {
         boolean held = hold != null || line.mayHaveHeld();
         MergedBudget budget = budgets.periods().at(limit.id(), timeMs);
-        budget.noteLogged(line, amount, held);
+        budget.noteLogged(line, timeMs, amount, held, billedIn.contains(budget));
         subjects.noteLogged(Details.partyOf(work().detailsOf(line, hold)), budget, amount, timeMs);
       }
     }

@@ -1,20 +1,20 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Hold;
-import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.SoleLedger;
 import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Standing;
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,18 +57,13 @@ final class WorkspaceMerger {
   private long countedThroughMs = Long.MIN_VALUE;
 
   WorkspaceMerger(
-      String name,
-      MergeInput input,
-      List<LoggedChange> changes,
-      MergeReport report,
-      boolean cutsFall,
-      ChangeRule changeRule) {
+      String name, MergeInput input, List<LoggedChange> changes, MergeReport report, int format) {
     this.name = name;
     this.input = input;
     log = changes;
     this.report = report;
     history = new MergedHistory(name);
-    budgets = new MergedBudgets(input.calendar(), cutsFall, changeRule);
+    budgets = new MergedBudgets(input.calendar(), format);
     subjects = new MergedSubjects(name, budgets, input.work(), changes);
   }
 
@@ -116,7 +111,7 @@ final class WorkspaceMerger {
   List<RestoreItem> finish(
       List<LoggedChange> changes, PlanHistory plans, KeyGaps gaps, long unsureSinceMs) {
     // Before the calendar is asked, so that its periods are fitted to these too.
-    holds.values().forEach(each -> budgetsOf(each.hold));
+    holds.values().forEach(each -> budgets.periods().of(each.hold));
     input.work().releaseRecordedHolds(name, budgets.limitSet());
     Map<Position, Hold> released = takeReleasedHolds();
     ReportedWork reported =
@@ -208,45 +203,94 @@ final class WorkspaceMerger {
     if (!work.getsRecord()) {
       biller.noteInWindows(work.line, work.hold);
     }
-    if (unsure) {
+    if (unsure || countedThroughMs > budgets.startMs()) {
       biller.noteLogged(work.line, work.hold, met);
     }
     return new Billed(work, work.fate == Fate.BILLED ? met : List.of());
   }
 
-  /** Works out each period's limit, and from that the holds that fit and each line's answer. */
+  /** Makes the calls again, which gives each period's bill and each line's answer. */
   private void settle(
       List<Billed> billed, WorkBiller biller, ChangeKeys changeKeys, List<RestoreItem> items) {
-    keepHolds();
+    List<ImagedHold> open = keepHolds();
+    Map<String, Long> endsMs = endsOfHolds(billed, biller);
+    for (MergedBudget budget : budgets.periods().all()) {
+      budget.finish(budgets.startMs());
+      budget.place(
+          work ->
+              work.between(
+                  work.isImagedHold()
+                      ? work.timeMs()
+                      : budgets.nearestLiveMs(budget, work.timeMs()),
+                  work.source() instanceof WorkLine line
+                      ? endsMs.getOrDefault(line.key(), Answer.NEVER)
+                      : Answer.NEVER));
+    }
+    budgets.events().finish(log, input);
+    Trial replay = new LedgerReplay(name, budgets, input.timeMs(), doubts).run(report);
+    report.changes +=
+        (int)
+            replay.answers.values().stream()
+                .filter(it -> it instanceof Answer.TakenBack taken && !taken.replayed())
+                .count();
     for (Billed each : billed) {
+      WorkLine line = each.work.line;
       if (each.work.getsRecord()) {
-        var records = biller.answer(each.work.line, each.work.hold, each.budgets);
-        keyItems.addAll(records);
-        if (each.work.fate == Fate.BILLED || each.work.line.timeMs() > countedThroughMs) {
-          records.forEach(record -> history.add(record, input.timeMs()));
-        }
+        addRecords(
+            biller.answer(
+                line,
+                each.work.hold,
+                each.budgets,
+                (budget, amount) -> replay.fitOf(line, budget, amount)),
+            each.work.fate == Fate.BILLED || line.timeMs() > countedThroughMs);
       }
     }
-    nameOverages();
-    new AccountItems(name, budgets).addTo(items, changeKeys.made());
+    open.forEach(each -> addHold(each, replay, biller));
+    nameOverages(replay.ledger);
+    new AccountItems(replay.ledger.account(), budgets).addTo(items, changeKeys.made());
     items.addAll(keyItems);
     history.addItemsTo(items);
     subjects.addItemsTo(items, input.timeMs());
     items.addAll(changeKeys.records(budgets.limitSet().version()));
-    doubtLimits();
+    doubtBoundaries();
     doubtChangesThatHomeLacks();
     doubts.report(name, budgets, report);
   }
 
-  private void doubtLimits() {
+  private void addRecords(List<RestoreItem.OfRecord> records, boolean areInNoImage) {
+    keyItems.addAll(records);
+    if (areInNoImage) {
+      records.forEach(record -> history.add(record, input.timeMs()));
+    }
+  }
+
+  /**
+   * By key, when a late report, a record in its place or a refund shows that its hold had ended.
+   */
+  private Map<String, Long> endsOfHolds(List<Billed> billed, WorkBiller biller) {
+    Map<String, Long> endsMs = new HashMap<>();
+    Map<String, String> byRecordKey = new HashMap<>();
+    input
+        .work()
+        .releasesOf(name)
+        .forEach(line -> byRecordKey.put(input.work().recordKeyOf(line), line.key()));
+    input.work().refundsOf(name).forEach(line -> endsMs.put(line.key(), line.timeMs()));
+    for (Billed each : billed) {
+      WorkLine line = each.work.line;
+      ReportedWork.Bill bill = biller.reported().billOf(line);
+      String key = bill != null && bill.isAddition() ? line.key() : byRecordKey.get(line.key());
+      if (key != null) {
+        endsMs.merge(key, line.timeMs(), Math::min);
+      }
+    }
+    return endsMs;
+  }
+
+  private void doubtBoundaries() {
     for (MergedBudget budget : budgets.periods().readable()) {
       // A period that was over, and that no line touches, is the backup's word.
-      if (!budget.hasAddedWork() && budget.period.endMs() <= budgets.homes().timeMs()) {
+      if (!budget.hasLoggedWork() && budget.period.endMs() <= budgets.homes().timeMs()) {
         continue;
-      }
-      String missing = budgets.limitOf(budget).missing(budget.held());
-      if (missing != null && budgets.limitSet().limit(budget.limit).spec().isPooled()) {
-        doubts.add(budget.limit, budget.period, missing);
       }
       if (!input.otherZoneRules().isEmpty()
           && !budgets.limitSet().limit(budget.limit).spec().timeZone().matches(FIXED_ZONE)
@@ -272,7 +316,7 @@ final class WorkspaceMerger {
     }
     for (Limit limit : budgets.imagedLimits().remembered()) {
       boolean matters =
-          budgets.mayHaveCredit(limit.name())
+          budgets.homes().hasCredit(limit.name())
               || budgets.imagedLimits().namesakes(limit.name()).size() > 1;
       for (Period pause : limit.pauses().spans()) {
         if (matters && pause.startMs() > budgets.homes().timeMs()) {
@@ -287,10 +331,20 @@ final class WorkspaceMerger {
   }
 
   /** The operator can tell whether the old cluster had these, or a change is missing. */
-  private void nameOverages() {
+  private void nameOverages(SoleLedger ledger) {
     for (MergedBudget budget : budgets.periods().readable()) {
-      long over = budget.excessOver(budgets.limitOf(budget).cap());
-      if (over > 0) {
+      // Without what the open holds will give back.
+      Standing row = budget.standingIn(ledger);
+      long over =
+          row.work()
+              - Math.max(
+                  row.used(),
+                  ledger
+                      .account()
+                      .preview(budget.limit, budget.period.middleMs())
+                      .pool()
+                      .capOncePaid());
+      if (over > 0 && (budget.hasLoggedWork() || budget.unsure)) {
         String limit = budgets.limitSet().limit(budget.limit).name();
         report.overages.add(new MergeReport.Overage(name, limit, budget.period, over));
       }
@@ -340,67 +394,39 @@ final class WorkspaceMerger {
     }
   }
 
-  private void keepHolds() {
+  private List<ImagedHold> keepHolds() {
     List<ImagedHold> oldestFirst = new ArrayList<>(holds.values());
     // These become lost keys. Open or expired, they would let a resent commit be billed again.
     oldestFirst.removeIf(ImagedHold::endMayBeCounted);
     report.lostHolds += holds.size() - oldestFirst.size();
     oldestFirst.sort(Comparator.comparingLong(each -> each.hold.decidedAtMs()));
     for (ImagedHold each : oldestFirst) {
-      for (MergedBudget budget : budgetsOf(each.hold)) {
-        budget.noteOpen(each.hold, budgets.limitSet().amountOn(budget.limit, each.hold.cost()));
+      LimitSet limits = budgets.limitSet();
+      for (MergedBudget budget : budgets.periods().of(each.hold)) {
+        budget.keep(
+            each.hold,
+            limits.amountOn(budget.limit, each.hold.cost()),
+            limits.amountOn(budget.limit, each.hold.terms().totals()));
       }
     }
-    budgets.takeovers().settle(budgets, doubts);
-    budgets.replayCredit(input, log, doubts, report);
-    for (ImagedHold each : oldestFirst) {
-      if (countIfItFits(each.hold)) {
-        keyItems.add(new RestoreItem.OfHold(name, each.hold));
-      } else {
-        keyItems.add(expired(each.hold, each.imageTimeMs));
-        report.endedHolds++;
-      }
-    }
+    return oldestFirst;
   }
 
-  /**
-   * A hold may have been released after its image, and its budget spent before a later one.
-   * Counting both would raise the limit.
-   */
-  private boolean countIfItFits(Hold hold) {
-    MergedBudget[] held = budgetsOf(hold);
-    for (MergedBudget budget : held) {
-      long amount = budgets.limitSet().amountOn(budget.limit, hold.cost());
-      if (!budget.hasRoomForHold(amount, budgets.limitOf(budget))) {
-        return false;
-      }
+  /** One that no line ends is still open, or else its expiry has billed what it had reported. */
+  private void addHold(ImagedHold imaged, Trial replay, WorkBiller biller) {
+    Hold hold = imaged.hold;
+    Boolean endedEarly = replay.endedHolds.get(hold);
+    if (endedEarly == null) {
+      subjects.hold(hold);
+      keyItems.add(new RestoreItem.OfHold(name, hold));
+      return;
     }
-    for (MergedBudget budget : held) {
-      budget.hold(budgets.limitSet().amountOn(budget.limit, hold.cost()));
-    }
-    subjects.hold(hold);
-    return true;
-  }
-
-  private MergedBudget[] budgetsOf(Hold hold) {
-    int[] limits = hold.limits();
-    MergedBudget[] held = new MergedBudget[limits.length];
-    Arrays.setAll(
-        held, i -> budgets.periods().at(limits[i], hold.periods().get(i), hold.decidedAtMs()));
-    return held;
-  }
-
-  private RestoreItem expired(Hold hold, long timeMs) {
-    if (hold.progress() != null) {
-      Hold emptied = hold.emptiedAt(timeMs);
-      countIfItFits(emptied);
-      return new RestoreItem.OfHold(name, emptied);
-    }
-    long expiresAtMs = Math.min(hold.expiresAtMs(), timeMs);
-    return new RestoreItem.OfRecord(
-        hold.position(),
-        timeMs,
-        new KeyRecord.Unused(hold.decidedAtMs(), expiresAtMs, hold.cost(), HoldState.EXPIRED),
-        hold.details());
+    report.endedHolds += endedEarly ? 1 : 0;
+    long endMs = endedEarly ? Math.min(hold.expiresAtMs(), imaged.imageTimeMs) : hold.expiresAtMs();
+    addRecords(
+        List.of(
+            biller.expire(
+                name, hold, endMs, (budget, amount) -> replay.fitOf(hold, budget, amount))),
+        true);
   }
 }

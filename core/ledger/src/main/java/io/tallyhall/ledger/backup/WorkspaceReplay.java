@@ -111,7 +111,7 @@ final class WorkspaceReplay {
       // The PUTs after the last change of the workspace have met it too.
       limitsAt(input.timeMs());
     }
-    filled.addTo(budgets.takeovers());
+    filled.addTo(budgets.events());
     return Stream.concat(filled.log().stream(), made.stream()).toList();
   }
 
@@ -286,7 +286,7 @@ final class WorkspaceReplay {
               occasion);
       Limit continued = change.continuedBy(put);
       if (continued != null) {
-        budgets.takeovers().add(line, continued.spec());
+        budgets.events().notePredecessor(line, continued.spec());
       }
     }
     trial.define(change.settings(), reachedMs);

@@ -306,7 +306,7 @@ public final class Allotment {
   }
 
   /** At home. A cut takes what the pool has now, and the rest as it comes back. */
-  void resize(long size, ResizeRule rule, long limitSetVersion) {
+  public void resize(long size, ResizeRule rule, long limitSetVersion) {
     long target = rule.aim(pool, size);
     long cap = Math.max(target, pool.cap());
     free += cap - pool.cap();

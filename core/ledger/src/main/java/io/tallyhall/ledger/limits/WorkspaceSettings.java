@@ -3,6 +3,7 @@ package io.tallyhall.ledger.limits;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
@@ -104,7 +105,7 @@ public record WorkspaceSettings(
         : with(life.active()).withVersion(life.isForgotten() ? 0 : version + 1);
   }
 
-  WorkspaceSettings scheduling(@Nullable Scheduled change) {
+  public WorkspaceSettings scheduling(@Nullable Scheduled change) {
     return new WorkspaceSettings(version, own, plan, change, life, beganOnTheDefault);
   }
 

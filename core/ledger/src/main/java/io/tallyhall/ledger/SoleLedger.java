@@ -1,0 +1,285 @@
+package io.tallyhall.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.CreditPools;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.budget.ResizeRule;
+import io.tallyhall.ledger.budget.Standing;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.claims.Ask;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ledger that has one whole workspace and no leader, on which a restore makes logged calls again.
+ * It logs for itself what a leader would: periods, due credit and looks for alerts. The old cluster
+ * has already admitted each call, so a call here names the one limit that it counts on.
+ */
+public final class SoleLedger {
+  /** Gives the period of a limit that is to be opened for that instant. */
+  public interface Calendar {
+    Period periodOf(int limit, long timeMs);
+  }
+
+  private static final long NO_EXPIRY_MS = Answer.NEVER / 2;
+
+  private final Ledger ledger = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+  private final Effects effects = new Effects(ledger, ledger.holds(), ledger.records());
+  private final Position home;
+  private final String workspace;
+  private final Calendar calendar;
+  private long keys;
+
+  /**
+   * @param account an unsplit home of rank 0
+   * @param format the cluster format whose rules apply
+   */
+  public SoleLedger(Account account, int format, long timeMs, Calendar calendar) {
+    this.calendar = calendar;
+    home = account.first();
+    workspace = account.name();
+    ledger.accounts().measure(ledger.accounts().edit(account));
+    ledger.beginEntry(format, timeMs);
+    ledger.apply(new Command.Upgrade());
+  }
+
+  public Account account() {
+    return ledger.accounts().get(home, 0);
+  }
+
+  /** When credit next ends or moves on. */
+  public long dueAtMs() {
+    CreditPools credits = account().credits();
+    return account().hasCredit()
+        ? credits.all().stream().mapToLong(credits::dueAtMs).min().orElse(Answer.NEVER)
+        : Answer.NEVER;
+  }
+
+  /** Applies all that comes due until then, each at its own instant. */
+  public void advanceTo(long timeMs) {
+    while (true) {
+      settleCredit();
+      long lookMs = account().hasAlerts() ? AlertRules.nextLookMs(account()) : Answer.NEVER;
+      if (lookMs <= ledger.timeMs()) {
+        lookForAlerts();
+        lookMs = AlertRules.nextLookMs(account());
+      }
+      if (timeMs <= ledger.timeMs()) {
+        return;
+      }
+      ledger.advanceTo(
+          LongStream.of(dueAtMs(), lookMs)
+              .filter(ms -> ms > ledger.timeMs())
+              .reduce(timeMs, Math::min));
+    }
+  }
+
+  private void settleCredit() {
+    long version = -1;
+    while (dueAtMs() <= ledger.timeMs() && version != account().roomVersion()) {
+      version = account().roomVersion();
+      CreditPools credits = account().credits();
+      credits.all().stream()
+          .filter(place -> credits.dueAtMs(place) <= ledger.timeMs())
+          .map(place -> place.limit().name())
+          .distinct()
+          .toList()
+          .forEach(name -> settleCredit(name, ""));
+    }
+  }
+
+  private Outcome settleCredit(String name, String takenBack) {
+    openCurrent(name);
+    return ledger.apply(new CreditCommand(home, workspace, name, takenBack));
+  }
+
+  private void lookForAlerts() {
+    account().limitSet().live().stream()
+        .filter(Limit::hasAlerts)
+        .forEach(it -> openCurrent(it.name()));
+    ledger.apply(new AlertCommand.Look(home, workspace, 0, List.of()));
+  }
+
+  public void open(int limit, long timeMs) {
+    if (!account().hasPeriod(limit, timeMs)) {
+      ledger.apply(new Command.Open(home, workspace, limit, calendar.periodOf(limit, timeMs)));
+    }
+  }
+
+  private void openCurrent(String name) {
+    Limit live = account().limitSet().live(name);
+    if (live != null) {
+      open(live.id(), ledger.timeMs());
+    }
+  }
+
+  /**
+   * The account must know the limit, though it may be deleted.
+   *
+   * @param predecessor that of the limit whose size it goes on spending
+   */
+  public void put(PlanLimit terms, @Nullable LimitSpec predecessor) {
+    LimitSet before = account().limitSet();
+    int id = requireNonNull(before.find(terms.name(), terms.spec())).id();
+    Limit old = predecessor == null ? null : before.find(terms.name(), predecessor);
+    edit(
+        editor -> {
+          Limit limit = editor.put(terms, calendar.periodOf(id, ledger.timeMs()));
+          if (old != null) {
+            editor.succeed(old, limit);
+          }
+        });
+  }
+
+  /** Lowers that period's limit to its size and grants, as far as its usage allows. */
+  public void cut(int limit, long timeMs) {
+    open(limit, timeMs);
+    edit(
+        editor -> {
+          Account account = editor.account();
+          Allotment pool = account.touch(limit, timeMs);
+          ResizeRule rule = ledger.usesFormat6() ? editor.rule() : ResizeRule.ANY_CHANGE_CUTS;
+          pool.resize(pool.pool().size(), rule, account.roomVersion());
+          account.settle(account.roomVersion());
+        });
+  }
+
+  public void delete(String name) {
+    if (account().limitSet().live(name) != null) {
+      edit(editor -> editor.delete(name));
+    }
+  }
+
+  /** As the deletion of the workspace does. */
+  public void endCredit() {
+    edit(editor -> editor.account().caps().endCredit(ledger.timeMs()));
+  }
+
+  private void edit(Consumer<LimitEditor> change) {
+    Account account = ledger.accounts().edit(account());
+    ResizeRule rule = ledger.usesFormat6() ? ResizeRule.CUT_FALLS : ResizeRule.CUT_STOPS;
+    change.accept(new LimitEditor(ledger, account, rule));
+    ledger.accounts().measure(account);
+    AlertRules.review(ledger, account);
+  }
+
+  public Answer grant(Request.Grant grant) {
+    openCurrent(grant.name());
+    return ((Outcome.Changed) ledger.apply(new Command.Change(home, grant))).answer();
+  }
+
+  public Answer takeBack(Request.TakeBack request) {
+    return ((Outcome.Changed) settleCredit(request.name(), request.key())).answer();
+  }
+
+  public void refund(int limit, long amount, long billedAtMs) {
+    open(limit, ledger.timeMs());
+    var work = new Claim.Refund(costOn(limit, amount), billedAtMs);
+    var refund = new Command.Refund(newKey(), 0, work, false, false, List.of(limit), null);
+    ledger.apply(new Command.MayClaim(refund, DenialGrounds.NONE));
+  }
+
+  /** Bills work in the period of that instant, and returns how much of it fitted. */
+  public long record(int limit, long timeMs, long amount) {
+    open(limit, timeMs);
+    return amount - count(Use.RECORD, limit, timeMs, amount).overage(0);
+  }
+
+  /** Returns its key. A hard limit must have that much {@link #free}. */
+  public Position hold(int limit, long timeMs, long amount) {
+    open(limit, timeMs);
+    count(Use.HOLD, limit, timeMs, amount);
+    return nameHold(limit, timeMs, amount);
+  }
+
+  /** Gives a key to a hold that the account counts already. */
+  public Position nameHold(int limit, long timeMs, long amount) {
+    Position key = newKey();
+    List<Period> period = List.of(account().peek(limit, timeMs).period());
+    Cost cost = costOn(limit, amount);
+    int[] limits = {limit};
+    ledger
+        .holds()
+        .put(
+            new Hold(
+                key, 0, new byte[0], "", cost, limits, period, timeMs, NO_EXPIRY_MS, null, null));
+    return key;
+  }
+
+  /** Ends the hold with that much work, and returns how much of it fitted. */
+  public long commit(Position key, long work) {
+    Cost cost = costOn(requireNonNull(ledger.holds().terms(key)).limits()[0], work);
+    Outcome outcome = ledger.apply(new Command.Commit(key, cost, false, Proof.NONE));
+    if (outcome instanceof KeyRecord.Committed committed) {
+      return committed.charged().amount(0);
+    } else if (outcome != Outcome.Plain.AS_ASKED) {
+      throw new AssertionError(
+          "a sole holder could not end a hold of " + workspace + ": " + outcome);
+    }
+    return work;
+  }
+
+  private Verdict count(Use use, int limit, long timeMs, long amount) {
+    Account account = ledger.accounts().edit(account());
+    Ask ask = new Ask(use, new int[] {limit}, timeMs, null, costOn(limit, amount));
+    Verdict verdict = ledger.judgeAlone(account, ask, Proof.NONE);
+    if (verdict.kind() != Verdict.Kind.GRANTED) {
+      throw new AssertionError(
+          "a sole holder could not count a call of " + workspace + ": " + verdict);
+    }
+    effects.countAlone(account, ask, verdict);
+    return verdict;
+  }
+
+  public long free(int limit, long timeMs) {
+    return account().preview(limit, timeMs).free();
+  }
+
+  public Standing standing(int limit, long timeMs) {
+    Allotment pool = account().preview(limit, timeMs);
+    return account().kind(limit).read(pool.pool().cap(), pool.counters(), pool.repaid());
+  }
+
+  /** By key, what is left of that name's credit and of its current period's grants. */
+  public Map<String, Long> balances(String name) {
+    Map<String, Long> left = new TreeMap<>();
+    for (CreditPools.Place place : account().credits().withGrants(name)) {
+      Period period = place.allotment().period();
+      if (place.credits().shares() > 0 || period.contains(ledger.timeMs())) {
+        place.spending(standing(place.limit().id(), period.middleMs()).used()).left().stream()
+            .filter(credit -> credit.share() > 0)
+            .forEach(credit -> left.merge(credit.key(), credit.share(), Long::sum));
+      }
+    }
+    return left;
+  }
+
+  private Cost costOn(int limit, long amount) {
+    return Cost.of(account().limitSet().limit(limit).meter(), amount);
+  }
+
+  private Position newKey() {
+    keys++;
+    return new Position(home.workspace(), Long.reverse(keys), keys);
+  }
+}

@@ -1,0 +1,210 @@
+package io.tallyhall.ledger.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallyhall.api.Rules;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+
+/**
+ * Gives each piece of one period's work a size and an end, by a guess and within the readings. A
+ * reading says how much work had ended and how much can have been held, but not whose, so work is
+ * divided where need be.
+ */
+final class CallPlanner {
+  /** What is still to end of one piece of work. */
+  private static final class Rest {
+    final Work work;
+    long fitted;
+    long doubtful;
+    long size;
+
+    /** What it may hold beyond its work. */
+    long spare;
+
+    Turn earliestEnd;
+    boolean hasEnded;
+
+    Rest(Work work) {
+      this.work = work;
+      fitted = work.fitted();
+      doubtful = work.amount() - work.fitted();
+      size = work.size();
+      earliestEnd = Turn.ofWork(work.endsFromMs());
+    }
+
+    boolean is(Work.Kind kind) {
+      return work.kind() == kind;
+    }
+  }
+
+  private final MergedBudget budget;
+  private final Schedule schedule;
+  private final Guess.Holds holds;
+  private final List<Call> calls = new ArrayList<>();
+  private final List<Rest> open = new ArrayList<>();
+
+  /** Of the work that has ended: what is known to be used, and all of it. */
+  private long used;
+
+  private long ended;
+
+  private CallPlanner(MergedBudget budget, Schedule schedule) {
+    this.budget = budget;
+    this.schedule = schedule;
+    holds = schedule.guess.holds();
+    used = budget.counters().used();
+    ended = used + budget.counters().overage();
+  }
+
+  /**
+   * @param readings the events that have one of this period, in order
+   * @param last by which each hold that a line ends has ended
+   */
+  static List<Call> plan(
+      MergedBudget budget, List<Schedule.Timed> readings, Schedule schedule, Turn last) {
+    var planner = new CallPlanner(budget, schedule);
+    Queue<Work> coming = new ArrayDeque<>(budget.works());
+    for (Schedule.Timed each : readings) {
+      while (!coming.isEmpty() && Turn.ofWork(coming.element().timeMs()).isBefore(each.turn())) {
+        planner.begin(coming.remove());
+      }
+      planner.meet(requireNonNull(each.event().reading), each.turn());
+    }
+    coming.forEach(planner::begin);
+    for (Rest rest : planner.open) {
+      planner.end(rest, rest.is(Work.Kind.OPEN_HOLD) ? Turn.NEVER : last);
+    }
+    return planner.calls;
+  }
+
+  private void begin(Work work) {
+    Rest rest = new Rest(work);
+    if (work.hasUnknownSize() && holds == Guess.Holds.LONG_AND_SMALL) {
+      rest.size = schedule.mustCover(work) ? work.fitted() : 0;
+    } else if (rest.is(Work.Kind.UNSIZED_HOLD)
+        && holds == Guess.Holds.LONG_AND_LARGE
+        && work.size() == work.amount()) {
+      rest.spare = Rules.MAX_AMOUNT;
+    } else if (rest.is(Work.Kind.AT_ONCE) && rest.fitted > 0) {
+      end(rest, rest.fitted, 0, Turn.NEVER);
+    }
+    if (!rest.hasEnded) {
+      open.add(rest);
+    }
+  }
+
+  private void meet(Event.Reading reading, Turn turn) {
+    for (Rest rest : open) {
+      if (Turn.ofWork(rest.work.endsByMs()).isBefore(turn) && !rest.is(Work.Kind.AT_ONCE)) {
+        end(rest, turn);
+      }
+    }
+    if (reading.used() != null || holds == Guess.Holds.BRIEF) {
+      endUpTo(requireNonNullElse(reading.used(), reading.limit()), reading.limit(), turn);
+    } else {
+      endDoubtful(rest -> rest.is(Work.Kind.AT_ONCE), reading.limit() - stillToFit(), turn);
+    }
+    used = Math.max(used, requireNonNullElse(reading.used(), 0L));
+    if (!budget.isSoft()) {
+      holdAtMost(reading.limit() - (reading.used() == null ? ended : used), turn);
+    }
+    open.removeIf(rest -> rest.hasEnded);
+    open.forEach(rest -> rest.earliestEnd = rest.earliestEnd.orLater(Turn.ofWork(turn.timeMs())));
+  }
+
+  /** The more of the work that fitted is left to the holds, the more is used in the end. */
+  private void endUpTo(long mostUsed, long limit, Turn turn) {
+    long mostHeld = holds == Guess.Holds.LONG_AND_SMALL ? 0 : limit - mostUsed;
+    for (Rest rest : open) {
+      long beyondItsHold = Math.min(rest.fitted - rest.size, mostUsed - used);
+      if (rest.is(Work.Kind.IMAGED_HOLD) && beyondItsHold > 0) {
+        end(rest, beyondItsHold, 0, turn);
+      }
+    }
+    endFitted(Math.min(stillToFit() - mostHeld, mostUsed - used), turn);
+    endDoubtful(rest -> rest.is(Work.Kind.AT_ONCE), mostUsed, turn);
+    endDoubtful(rest -> !rest.is(Work.Kind.OPEN_HOLD), mostUsed, turn);
+    endFitted(mostUsed - ended, turn);
+  }
+
+  private long stillToFit() {
+    return open.stream().mapToLong(rest -> rest.fitted).reduce(0, MergedBudget::sum);
+  }
+
+  private void endFitted(long amount, Turn turn) {
+    long target = used + amount;
+    for (Rest rest : open) {
+      if (rest.fitted > 0 && used < target) {
+        end(rest, Math.min(rest.fitted, target - used), 0, turn);
+      }
+    }
+  }
+
+  private void endDoubtful(Predicate<Rest> among, long mostEnded, Turn turn) {
+    for (Rest rest : open) {
+      if (rest.doubtful > 0 && ended < mostEnded && among.test(rest)) {
+        end(rest, 0, Math.min(rest.doubtful, mostEnded - ended), turn);
+      }
+    }
+  }
+
+  /** A hold that bills nothing and has no room must have been released before. */
+  private void holdAtMost(long mostHeld, Turn turn) {
+    open.removeIf(rest -> rest.hasEnded);
+    long room =
+        mostHeld
+            - open.stream()
+                .mapToLong(it -> Math.min(it.size, it.fitted))
+                .reduce(0, MergedBudget::sum);
+    Comparator<Rest> byClaim =
+        Comparator.comparing((Rest it) -> it.doubtful == 0)
+            .thenComparing(it -> !it.work.isImagedHold());
+    for (Rest rest : open.stream().sorted(byClaim).toList()) {
+      long wanted = Math.max(0, rest.size - rest.fitted);
+      long given = Math.clamp(room, 0, wanted);
+      if (given < wanted && (rest.work.amount() == 0 || rest.is(Work.Kind.OPEN_HOLD))) {
+        rest.earliestEnd = Turn.ofWork(rest.work.timeMs());
+        end(rest, turn);
+      } else {
+        rest.size -= wanted - given;
+        room -= given;
+      }
+    }
+    for (Rest rest : open) {
+      rest.spare = Math.clamp(room, 0, rest.spare);
+      room -= rest.spare;
+    }
+  }
+
+  private void end(Rest rest, Turn by) {
+    end(rest, rest.fitted, rest.doubtful, by);
+  }
+
+  private void end(Rest rest, long fitted, long doubtful, Turn by) {
+    rest.fitted -= fitted;
+    rest.doubtful -= doubtful;
+    long left = rest.fitted + rest.doubtful;
+    rest.hasEnded = left == 0;
+    long size = rest.hasEnded ? rest.size : Math.clamp(rest.size - left, 0, fitted + doubtful);
+    rest.size -= size;
+    boolean isBrief =
+        holds == Guess.Holds.BRIEF
+            || rest.is(Work.Kind.AT_ONCE)
+            || (size < fitted && schedule.mustCover(rest.work));
+    Turn end = (isBrief ? rest.earliestEnd : Turn.ofWork(rest.work.endsByMs())).orEarlier(by);
+    calls.add(new Call(budget, rest.work, fitted + doubtful, fitted, size, end));
+    if (rest.hasEnded && rest.spare > 0) {
+      // Later work may show that it held less. One unit then stays, to show where that matters.
+      calls.add(new Call(budget, rest.work, 0, 0, 1, end));
+      calls.add(new Call(budget, rest.work, 0, 0, rest.spare - 1, end));
+    }
+    used = MergedBudget.sum(used, fitted);
+    ended = MergedBudget.sum(ended, fitted + doubtful);
+  }
+}

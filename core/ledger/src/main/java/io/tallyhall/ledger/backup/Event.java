@@ -1,0 +1,97 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.SoleLedger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change or refund that a restore makes again. The old cluster made it at some instant from
+ * {@code fromMs} through {@code throughMs}, and most likely at {@code atMs}.
+ */
+final class Event {
+  /** In place of a limit's name, for an event of the whole workspace. */
+  static final String EVERY_NAME = "";
+
+  enum Kind {
+    RAISES,
+    CUTS,
+    TAKES_BACK,
+    /** It puts, replaces or deletes limits, so no work on them can be on its other side. */
+    SWITCHES,
+    REFUNDS
+  }
+
+  /**
+   * A row of usage that was read just after the event.
+   *
+   * @param used null if that was not logged
+   */
+  record Reading(MergedBudget budget, long limit, @Nullable Long used) {}
+
+  /** Gives the answer, if the event has one that can be a refusal or an amount. */
+  interface Action {
+    @Nullable Answer makeOn(SoleLedger ledger);
+  }
+
+  final Kind kind;
+  final String place;
+  final String name;
+  final Action action;
+  long atMs;
+  long fromMs;
+  long throughMs;
+  @Nullable Reading reading;
+
+  /** The period whose usage it takes over. */
+  @Nullable MergedBudget predecessor;
+
+  Event(Kind kind, String place, String name, long atMs, Action action) {
+    this.kind = kind;
+    this.place = place;
+    this.name = name;
+    this.action = action;
+    this.atMs = atMs;
+    fromMs = atMs;
+    throughMs = atMs;
+  }
+
+  static Action unanswered(Consumer<SoleLedger> change) {
+    return ledger -> {
+      change.accept(ledger);
+      return null;
+    };
+  }
+
+  Event between(long earliestMs, long latestMs) {
+    fromMs = Math.min(atMs, earliestMs);
+    throughMs = Math.max(atMs, latestMs);
+    return this;
+  }
+
+  /** Moves all three instants into that time. */
+  Event confinedTo(long earliestMs, long latestMs) {
+    long lastMs = Math.max(earliestMs, latestMs);
+    atMs = Math.clamp(atMs, earliestMs, lastMs);
+    fromMs = Math.clamp(fromMs, earliestMs, lastMs);
+    throughMs = Math.clamp(throughMs, earliestMs, lastMs);
+    return this;
+  }
+
+  boolean isAbout(String limit) {
+    return name.equals(limit) || name.equals(EVERY_NAME);
+  }
+
+  /** What would settle a bill that depends on the usage at this event; null if none can. */
+  @Nullable String lacking() {
+    if (kind == Kind.CUTS) {
+      return "the period_limit of %s with its period_start and period_used, and each shortfall: work near that cut may be usage or overage"
+          .formatted(place);
+    } else if (predecessor != null) {
+      return "the usage just after %s, which took over what was used and held".formatted(place);
+    }
+    return kind == Kind.TAKES_BACK || name.equals(EVERY_NAME)
+        ? "how much had been used at " + place
+        : null;
+  }
+}

@@ -1,0 +1,333 @@
+package io.tallyhall.ledger.backup;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.ledger.SoleLedger;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers what happened to a workspace's limits after home's last image. */
+final class Events {
+  private final MergedBudgets budgets;
+  private final List<Event> events = new ArrayList<>();
+
+  /** By PUT, the limit whose size it went on spending. */
+  private final Map<ChangeLine, LimitSpec> predecessors = new HashMap<>();
+
+  /** The logged PUTs that home's image has. */
+  private final List<ChangeLine> imagedPuts = new ArrayList<>();
+
+  /** The names that a logged change resizes between home's image and a holder's. */
+  private final Set<String> resizedByTheLog = new HashSet<>();
+
+  Events(MergedBudgets budgets) {
+    this.budgets = budgets;
+  }
+
+  /** After {@link #finish}, in the order in which they were made. */
+  List<Event> all() {
+    return events;
+  }
+
+  boolean cuts(MergedBudget budget) {
+    return events.stream()
+        .anyMatch(
+            it ->
+                it.isAbout(budget.name) && it.lacking() != null && budget.period.contains(it.atMs));
+  }
+
+  void notePredecessor(ChangeLine put, LimitSpec old) {
+    predecessors.put(put, old);
+  }
+
+  @Nullable LimitSpec predecessorOf(ChangeLine put) {
+    return predecessors.get(put);
+  }
+
+  void noteImaged(TimedChange change) {
+    if (change.line().request() instanceof Request.PutLimit) {
+      imagedPuts.add(change.line());
+    }
+  }
+
+  /** {@code live} is the limit that its name had before. */
+  void addPut(TimedChange change, Limit limit, @Nullable Limit live) {
+    var put = (Request.PutLimit) change.line().request();
+    LimitSpec predecessor = predecessorOf(change.line());
+    boolean resizes =
+        change.defined() ? switchNear(change) == null : live != null && live.id() == limit.id();
+    Event.Kind kind =
+        !resizes
+            ? Event.Kind.SWITCHES
+            : put.size() < sizeBefore(change, limit, live) ? Event.Kind.CUTS : Event.Kind.RAISES;
+    Event event =
+        add(kind, change, Event.unanswered(ledger -> ledger.put(put.terms(), predecessor)));
+    // A gap has the size of the period before it.
+    MergedBudget budget = budgets.periods().at(limit.id(), event.atMs);
+    event.reading = readingOf(change.line(), budget);
+    Limit old = predecessor == null ? null : budgets.limitSet().find(put.name(), predecessor);
+    if (old != null && budget.keepsWork()) {
+      event.predecessor = budgets.periods().at(old.id(), event.atMs);
+    }
+    if (change.defined()) {
+      resizedByTheLog.add(put.name());
+    }
+  }
+
+  private long sizeBefore(TimedChange change, Limit limit, @Nullable Limit live) {
+    Limit before = change.defined() ? budgets.homes().limits().live(limit.name()) : live;
+    return before == null ? 0 : before.size();
+  }
+
+  void addDelete(TimedChange change) {
+    add(
+        Event.Kind.SWITCHES,
+        change,
+        Event.unanswered(ledger -> ledger.delete(change.line().name())));
+  }
+
+  /** {@code live} is the limit that its name had at its logged time. */
+  void addGrant(TimedChange change, MergedBudget budget, @Nullable Limit live) {
+    var grant = (Request.Grant) change.line().request();
+    long untilMs =
+        Math.min(budget.period.endMs(), requireNonNullElse(grant.expiresAtMs(), Answer.NEVER));
+    if (untilMs <= budgets.startMs()) {
+      return;
+    }
+    Event event = add(Event.Kind.RAISES, change, ledger -> ledger.grant(grant));
+    event.confinedTo(budget.period.isEndless() ? 0 : budget.period.startMs(), untilMs - 1);
+    if (live == null || live.id() != budget.limit || event.atMs != change.atMs()) {
+      long liveMs = budgets.nearestLiveMs(budget, event.atMs);
+      event.confinedTo(
+          liveMs > event.atMs ? liveMs : 0, liveMs < event.atMs ? liveMs : Answer.NEVER);
+    }
+    // Its answer shows that the changes before it came earlier than their lines say.
+    events.stream()
+        .filter(it -> it.name.equals(grant.name()) && it.atMs >= untilMs && it.fromMs < untilMs)
+        .forEach(it -> it.confinedTo(0, event.atMs));
+  }
+
+  void addRefund(String place, MergedBudget budget, long amount, long billedAtMs, long timeMs) {
+    Event.Action refund =
+        Event.unanswered(ledger -> ledger.refund(budget.limit, amount, billedAtMs));
+    events.add(new Event(Event.Kind.REFUNDS, place, budget.name, timeMs, refund));
+  }
+
+  private Event add(Event.Kind kind, TimedChange change, Event.Action action) {
+    Long exactMs = kind == Event.Kind.SWITCHES && change.defined() ? switchNear(change) : null;
+    ChangeLine line = change.line();
+    Event event =
+        new Event(
+            kind, line.place(), line.name(), requireNonNullElse(exactMs, change.atMs()), action);
+    events.add(exactMs == null ? event.between(change.fromMs(), change.throughMs()) : event);
+    return event;
+  }
+
+  /** For a change that a holder's image has: when that says it switched a limit, if it did. */
+  private @Nullable Long switchNear(TimedChange change) {
+    ChangeLine line = change.line();
+    return budgets.imagedLimits().namesakes(line.name()).stream()
+        .flatMap(
+            limit ->
+                switchesOf(limit)
+                    .filter(
+                        ms ->
+                            line.request() instanceof Request.PutLimit put
+                                ? limit.wasLiveAt(ms) && limit.spec().isSameLimitAs(put.spec())
+                                : !limit.wasLiveAt(ms)))
+        .filter(change::mayBeAt)
+        .min(Comparator.comparingLong(ms -> Math.abs(ms - change.atMs())))
+        .orElse(null);
+  }
+
+  /** When it was put, deleted or put again since home's image. */
+  private Stream<Long> switchesOf(Limit limit) {
+    return Stream.concat(
+            Stream.of(limit.createdAtMs()),
+            limit.pauses().spans().stream().flatMap(it -> Stream.of(it.startMs(), it.endMs())))
+        .filter(ms -> ms > budgets.startMs() && ms != Answer.NEVER);
+  }
+
+  /** Null if it may have been read in a later period, whose limit is just the size. */
+  private static Event.@Nullable Reading readingOf(ChangeLine put, MergedBudget budget) {
+    Long startMs = put.periodStartMs();
+    Long limit = put.periodLimit();
+    Period period = budget.period;
+    if (limit == null || !budget.keepsWork()) {
+      return null;
+    }
+    boolean isOfPeriod =
+        startMs == null
+            ? limit != ((Request.PutLimit) put.request()).size()
+            : Math.abs(startMs - period.startMs()) < period.middleMs() - period.startMs();
+    return isOfPeriod || period.isEndless()
+        ? new Event.Reading(budget, limit, put.periodUsed())
+        : null;
+  }
+
+  /** Once all changes and work are in. */
+  void finish(List<LoggedChange> log, MergeInput input) {
+    if (!budgets.homes().isLost()) {
+      addChangesThatHomeLacks();
+      budgets.periods().all().stream()
+          .filter(budgets::isCutDuringTheBackup)
+          .forEach(it -> addCut(it, input.timeMs()));
+    }
+    for (LoggedChange each : log) {
+      if (each instanceof TakeBackLine line
+          && line.timeMs() + MissingChanges.WRONG_CLOCK_MS >= budgets.startMs()) {
+        addTakeBack(line, log, input.clockErrorMs());
+      } else if (each instanceof WorkspaceLine line
+          && line.request().action() instanceof WorkspaceChange.Delete
+          && line.version() > budgets.homes().limits().settings().version()
+          && line.timeMs() + MissingChanges.WRONG_CLOCK_MS >= budgets.startMs()) {
+        events.add(
+            new Event(
+                    Event.Kind.SWITCHES,
+                    line.place(),
+                    Event.EVERY_NAME,
+                    line.timeMs(),
+                    Event.unanswered(SoleLedger::endCredit))
+                .between(
+                    line.sentAtMs() - input.clockErrorMs(), line.timeMs() + input.clockErrorMs()));
+      }
+    }
+    events.sort(Comparator.comparingLong(event -> event.atMs));
+    Map<String, NavigableSet<Long>> workTimes = new HashMap<>();
+    for (Event event : events) {
+      event.confinedTo(budgets.startMs() + 1, Math.max(event.atMs, input.timeMs() + 1));
+      if (event.kind == Event.Kind.SWITCHES) {
+        NavigableSet<Long> timesMs =
+            workTimes.computeIfAbsent(event.name, _ -> timesOfWorkAt(event));
+        event.confinedTo(
+            requireNonNullElse(timesMs.lower(event.atMs), 0L) + 1,
+            requireNonNullElse(timesMs.ceiling(event.atMs), Answer.NEVER));
+      }
+    }
+  }
+
+  private NavigableSet<Long> timesOfWorkAt(Event event) {
+    return budgets.periods().all().stream()
+        .filter(budget -> event.isAbout(budget.name))
+        .flatMap(budget -> budget.works().stream())
+        .map(Work::timeMs)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** It follows its grant, however their lines are dated. */
+  private void addTakeBack(TakeBackLine line, List<LoggedChange> log, long clockErrorMs) {
+    Request.TakeBack request = line.request();
+    long atMs =
+        LoggedChange.only(ChangeLine.class, log)
+            .filter(
+                it ->
+                    it.request() instanceof Request.Grant grant
+                        && grant.key().equals(request.key()))
+            .mapToLong(ChangeLine::timeMs)
+            .filter(ms -> ms <= line.timeMs() + 2 * clockErrorMs)
+            .reduce(line.timeMs(), Math::max);
+    events.add(
+        new Event(
+                Event.Kind.TAKES_BACK,
+                line.place(),
+                request.name(),
+                atMs,
+                ledger -> ledger.takeBack(request))
+            .between(line.sentAtMs() - clockErrorMs, line.timeMs() + clockErrorMs));
+  }
+
+  /** Holders may have admitted work until they heard of it. */
+  private void addCut(MergedBudget budget, long endMs) {
+    long throughMs =
+        events.stream()
+            .filter(it -> it.isAbout(budget.name))
+            .mapToLong(it -> it.atMs - 1)
+            .reduce(Math.min(endMs + 1, budget.period.endMs() - 1), Math::min);
+    boolean isUnderWay = budgets.homes().poolOf(budget).isBeingCut();
+    Event cut =
+        new Event(
+            Event.Kind.CUTS,
+            "the cut that was under way during the backup",
+            budget.name,
+            isUnderWay ? throughMs : budgets.startMs(),
+            Event.unanswered(ledger -> ledger.cut(budget.limit, budget.period.middleMs())));
+    Limit limit = budgets.homes().limits().limit(budget.limit);
+    for (ChangeLine put : imagedPuts) {
+      if (put.name().equals(budget.name) && put.leaves(limit) && put.version() == limit.version()) {
+        cut.reading = readingOf(put, budget);
+      }
+    }
+    events.addFirst(cut.between(budgets.startMs(), cut.atMs));
+  }
+
+  /** In a salvage, a holder's image may have changes that neither home's nor the log has. */
+  private void addChangesThatHomeLacks() {
+    LimitSet atHome = budgets.homes().limits();
+    LimitSet imaged = budgets.imagedLimits();
+    if (imaged.version() == atHome.version()) {
+      return;
+    }
+    List<Event> unlogged = new ArrayList<>();
+    boolean continues = imaged.settings().version() != atHome.settings().version();
+    for (Limit limit : imaged.remembered()) {
+      String place = "the change of " + limit.name() + " that its home range lacks";
+      Limit before = atHome.live(limit.name());
+      if (before != null
+          && before.id() == limit.id()
+          && !before.terms().equals(limit.terms())
+          && !resizedByTheLog.contains(limit.name())) {
+        Event.Kind kind = limit.size() < before.size() ? Event.Kind.CUTS : Event.Kind.RAISES;
+        unlogged.add(
+            new Event(
+                kind,
+                place,
+                limit.name(),
+                budgets.startMs(),
+                Event.unanswered(ledger -> ledger.put(limit.terms(), null))));
+      }
+      switchesOf(limit)
+          .filter(
+              ms -> events.stream().noneMatch(it -> it.name.equals(limit.name()) && it.atMs == ms))
+          .filter(
+              ms ->
+                  limit.wasLiveAt(ms)
+                      || imaged.namesakes(limit.name()).stream().noneMatch(it -> it.wasLiveAt(ms)))
+          .forEach(
+              ms ->
+                  unlogged.add(
+                      new Event(
+                          Event.Kind.SWITCHES,
+                          place,
+                          limit.name(),
+                          ms,
+                          Event.unanswered(ledger -> makeSwitch(ledger, limit, ms, continues)))));
+    }
+    events.addAll(0, unlogged);
+  }
+
+  private void makeSwitch(SoleLedger ledger, Limit limit, long timeMs, boolean continues) {
+    if (!limit.wasLiveAt(timeMs)) {
+      ledger.delete(limit.name());
+      return;
+    }
+    Limit old = budgets.changeRule().predecessorOf(limit.terms(), ledger.account().limitSet());
+    ledger.put(limit.terms(), continues && old != null && old.version() > 0 ? old.spec() : null);
+  }
+}

@@ -1,0 +1,30 @@
+package io.tallyhall.ledger.backup;
+
+import java.util.List;
+
+/** One way to fill in what no log says. The first is the likeliest, and the others are extremes. */
+record Guess(Changes changes, Holds holds) {
+  static final List<Guess> ALL =
+      List.of(
+          new Guess(Changes.AS_LOGGED, Holds.BRIEF),
+          new Guess(Changes.EARLY, Holds.BRIEF),
+          new Guess(Changes.LATE, Holds.BRIEF),
+          new Guess(Changes.AS_LOGGED, Holds.LONG),
+          new Guess(Changes.EARLY, Holds.LONG_AND_SMALL),
+          new Guess(Changes.LATE, Holds.LONG_AND_LARGE));
+
+  /** When each change was made, within the times that its line allows. */
+  enum Changes {
+    AS_LOGGED,
+    EARLY,
+    LATE
+  }
+
+  /** How long each hold lasted, and what it held if neither the backup nor a line says. */
+  enum Holds {
+    BRIEF,
+    LONG,
+    LONG_AND_SMALL,
+    LONG_AND_LARGE
+  }
+}

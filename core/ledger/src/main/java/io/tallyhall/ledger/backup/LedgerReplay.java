@@ -1,0 +1,113 @@
+package io.tallyhall.ledger.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.SoleLedger;
+import io.tallyhall.ledger.budget.Standing;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Makes a workspace's logged calls and changes again on a ledger, once for each {@link Guess}. It
+ * keeps the trial that fits the logs best, and names each period that another, which fits them as
+ * well, bills differently.
+ */
+record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts doubts) {
+  private static final int MOST_TRIALS_A_GUESS = 4;
+
+  Trial run(MergeReport report) {
+    List<Event> events = budgets.events().all();
+    List<Trial> trials = new ArrayList<>(List.of(tryOut(Guess.ALL.getFirst(), events)));
+    boolean holdsMatter =
+        (!events.isEmpty() || trials.getFirst().hasDueEvents)
+            && budgets.periods().all().stream()
+                .flatMap(budget -> budget.works().stream())
+                .anyMatch(work -> work.kind() != Work.Kind.AT_ONCE);
+    for (Guess guess : Guess.ALL.subList(1, Guess.ALL.size())) {
+      if (guess.holds() == Guess.Holds.BRIEF ? !events.isEmpty() : holdsMatter) {
+        trials.add(tryOut(guess, events));
+      }
+    }
+    Trial best = Collections.min(trials, Comparator.comparingLong(it -> it.faultsOn(_ -> true)));
+    best.answers.forEach(
+        (event, answer) -> {
+          if (answer instanceof Answer.Refused refused) {
+            report.refuse(
+                event.place,
+                event.kind == Event.Kind.TAKES_BACK
+                    ? "the limit had no grant under this key; add its line"
+                    : refused.message());
+          }
+        });
+    best.contradictions.forEach(
+        it -> doubts.add(it.budget().limit, it.budget().period, it.missing()));
+    trials.remove(best);
+    if (!trials.isEmpty()) {
+      budgets.limitSet().remembered().stream()
+          .map(Limit::name)
+          .distinct()
+          .forEach(name -> compare(name, best, trials));
+    }
+    return best;
+  }
+
+  private Trial tryOut(Guess guess, List<Event> events) {
+    Schedule schedule = new Schedule(guess, events);
+    for (int count = 1; ; count++) {
+      int lessons = schedule.lessons();
+      Trial trial = new Trial(workspace, budgets, schedule, endMs);
+      if (schedule.lessons() == lessons || count == MOST_TRIALS_A_GUESS) {
+        return trial;
+      }
+    }
+  }
+
+  private void compare(String name, Trial best, List<Trial> others) {
+    for (Trial other : others) {
+      if (other.faultsOn(name::equals) > best.faultsOn(name::equals)) {
+        continue;
+      }
+      budgets
+          .limitSet()
+          .namesakes(name)
+          .forEach(limit -> compareRows(limit, best.ledger, other.ledger));
+      best.answers.forEach(
+          (event, answer) -> {
+            if (event.name.equals(name)
+                && answer instanceof Answer.TakenBack
+                && !answer.equals(other.answers.get(event))) {
+              doubts.add(name, event.atMs, event.atMs, requireNonNull(event.lacking()));
+            }
+          });
+      if (!best.ledger.balances(name).equals(other.ledger.balances(name))) {
+        doubts.add(name, endMs, Doubts.FROM_THEN_ON, lacking(name, Period.ALL_TIME));
+      }
+    }
+  }
+
+  private void compareRows(Limit limit, SoleLedger one, SoleLedger other) {
+    for (Period period : one.account().periods(limit.id()).periods()) {
+      Standing row = one.standing(limit.id(), period.middleMs());
+      Standing otherRow = other.standing(limit.id(), period.middleMs());
+      if (other.account().hasPeriod(limit.id(), period.middleMs())
+          && (row.limit() != otherRow.limit() || row.used() != otherRow.used())) {
+        doubts.add(limit.id(), period, lacking(limit.name(), period));
+      }
+    }
+  }
+
+  /** It blames the period's last event that depends on the usage. */
+  private String lacking(String name, Period period) {
+    return budgets.events().all().reversed().stream()
+        .filter(event -> event.isAbout(name) && period.contains(event.atMs))
+        .flatMap(event -> Stream.ofNullable(event.lacking()))
+        .findFirst()
+        .orElse("how much had been used and held when credit came, expired or moved on");
+  }
+}

@@ -1,0 +1,189 @@
+package io.tallyhall.ledger.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.SoleLedger;
+import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.budget.Standing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Predicate;
+
+/** One run of a workspace's calls and events on a ledger, in the order that a schedule gives. */
+final class Trial {
+  /** Where the ledger did not bear the logs out, and what they may lack. */
+  record Contradiction(MergedBudget budget, String missing) {}
+
+  final SoleLedger ledger;
+  final List<Contradiction> contradictions = new ArrayList<>();
+  final Map<Event, Answer> answers = new LinkedHashMap<>();
+
+  /**
+   * The holds of the images that no line ends and that have ended, and whether before their time.
+   */
+  final Map<Object, Boolean> endedHolds = new IdentityHashMap<>();
+
+  /** Whether credit came due, before which the order of calls may matter. */
+  final boolean hasDueEvents;
+
+  private final Map<MergedBudget, Map<Object, Long>> fits = new HashMap<>();
+  private final Schedule schedule;
+  private final TrialCalls calls;
+
+  Trial(String workspace, MergedBudgets budgets, Schedule schedule, long endMs) {
+    this.schedule = schedule;
+    List<Schedule.Timed> events = schedule.events();
+    Turn last =
+        new Turn(
+            events.isEmpty() ? endMs : Math.max(endMs, events.getLast().turn().timeMs()),
+            Turn.Step.REFUNDS);
+    List<Call> earlier = new ArrayList<>();
+    List<Call> later = new ArrayList<>();
+    plan(budgets, events, last, earlier, later);
+    var start = new MergedAccount(workspace, budgets, earlier, schedule.guess, this::noteFit);
+    ledger =
+        new SoleLedger(
+            start.account, budgets.format(), budgets.startMs(), budgets.periods()::periodToOpen);
+    calls = new TrialCalls(ledger, schedule, this::noteFit);
+    earlier.stream().filter(call -> !call.holds()).forEach(calls::noteFitted);
+    start.holds.forEach(calls::resume);
+    hasDueEvents = ledger.dueAtMs() <= endMs;
+    run(events, new ArrayDeque<>(later), last);
+    calls.crowded.forEach(schedule::noteCrowded);
+    budgets.periods().readable().forEach(budget -> check(budget, budgets));
+  }
+
+  private void plan(
+      MergedBudgets budgets,
+      List<Schedule.Timed> events,
+      Turn last,
+      List<Call> earlier,
+      List<Call> later) {
+    Map<MergedBudget, List<Schedule.Timed>> readings = new HashMap<>();
+    for (Schedule.Timed each : events) {
+      Event.Reading reading = each.event().reading;
+      if (reading != null && reading.budget().period.contains(each.turn().timeMs())) {
+        readings.computeIfAbsent(reading.budget(), _ -> new ArrayList<>()).add(each);
+      }
+    }
+    for (MergedBudget budget : budgets.periods().all()) {
+      for (Call call :
+          CallPlanner.plan(budget, readings.getOrDefault(budget, List.of()), schedule, last)) {
+        (call.work().timeMs() <= budgets.startMs() ? earlier : later).add(call);
+      }
+    }
+    later.sort(Comparator.comparing(Call::start));
+  }
+
+  private void run(List<Schedule.Timed> events, Queue<Call> coming, Turn last) {
+    for (Schedule.Timed each : events) {
+      runUntil(each.turn(), coming);
+      make(each.event(), each.turn().timeMs());
+    }
+    runUntil(last, coming);
+    calls.endAllOf(endedHolds.keySet());
+  }
+
+  private void runUntil(Turn turn, Queue<Call> coming) {
+    while (!coming.isEmpty() && coming.element().start().isBefore(turn)) {
+      calls.advanceTo(coming.element().start());
+      calls.begin(coming.remove());
+    }
+    calls.advanceTo(turn);
+    calls.admitWaiting();
+  }
+
+  private void make(Event event, long timeMs) {
+    Event.Reading reading = event.reading;
+    if (reading == null || !reading.budget().period.contains(timeMs)) {
+      Optional.ofNullable(event.action.makeOn(ledger)).ifPresent(it -> answers.put(event, it));
+      return;
+    }
+    // A log with readings need not have the holds that billed nothing.
+    MergedBudget counted = requireNonNullElse(event.predecessor, reading.budget());
+    Standing before = counted.standingIn(ledger);
+    long unlogged =
+        event.kind == Event.Kind.CUTS && !counted.isSoft()
+            ? reading.limit() - before.used() - before.held()
+            : schedule.unloggedHoldAt(event);
+    unlogged = counted.isSoft() ? unlogged : Math.min(unlogged, ledger.free(counted.limit, timeMs));
+    Position hold = unlogged > 0 ? ledger.hold(counted.limit, timeMs, unlogged) : null;
+    event.action.makeOn(ledger);
+    ledger.advanceTo(timeMs);
+    check(event, reading);
+    if (hold != null) {
+      ledger.commit(hold, 0);
+    }
+  }
+
+  private void check(Event event, Event.Reading reading) {
+    Standing row = reading.budget().standingIn(ledger);
+    if (event.predecessor != null && row.limit() > reading.limit()) {
+      schedule.noteUnloggedHold(event, row.limit() - reading.limit());
+    }
+    boolean cameTooEarly =
+        row.used() < requireNonNullElse(reading.used(), 0L)
+            && row.used() + row.held() >= row.limit()
+            && schedule.guess.changes() == Guess.Changes.EARLY;
+    if (row.limit() != reading.limit() || cameTooEarly) {
+      String missing = "a change that explains the period_limit of " + event.place;
+      contradictions.add(
+          new Contradiction(
+              reading.budget(),
+              event.predecessor == null ? missing : requireNonNull(event.lacking())));
+    }
+  }
+
+  private void check(MergedBudget budget, MergedBudgets budgets) {
+    long timeMs = budget.period.middleMs();
+    // A period that was over, and that no line touches, is the backup's word.
+    if ((budget.works().isEmpty() && budget.period.endMs() <= budgets.startMs())
+        || !ledger.account().hasPeriod(budget.limit, timeMs)) {
+      return;
+    }
+    Pool pool = ledger.account().peek(budget.limit, timeMs).pool();
+    boolean hadRoom =
+        budget.imagedUsed() <= budgets.poolAtTheStart(budget).cap()
+            || budgets.events().cuts(budget);
+    if (calls.mustFit(budget)
+        > Math.max(pool.capOncePaid(), hadRoom ? budget.standingIn(ledger).used() : 0)) {
+      contradictions.add(
+          new Contradiction(budget, "a raise, grant or hold that gave room to the allowed work"));
+    }
+  }
+
+  private void noteFit(Call call, long amount) {
+    Work work = call.work();
+    fits.computeIfAbsent(call.budget(), _ -> new IdentityHashMap<>())
+        .merge(work.source(), Math.max(amount, call.fitted()), Long::sum);
+    if (work.kind() == Work.Kind.OPEN_HOLD) {
+      endedHolds.merge(work.source(), call.end().timeMs() < work.endsByMs(), Boolean::logicalOr);
+    }
+  }
+
+  /** How much of that line's or hold's {@code amount} fitted the period. */
+  long fitOf(Object source, MergedBudget budget, long amount) {
+    return budget.keepsWork()
+        ? fits.getOrDefault(budget, Map.of()).getOrDefault(source, amount)
+        : amount;
+  }
+
+  /** How often the ledger contradicted what the logs say of that limit, or of any. */
+  long faultsOn(Predicate<String> name) {
+    return contradictions.stream().filter(it -> name.test(it.budget.name)).count()
+        + answers.entrySet().stream()
+            .filter(it -> it.getValue() instanceof Answer.Refused && name.test(it.getKey().name))
+            .count();
+  }
+}
