@@ -265,9 +265,7 @@ final class RandomCaller {
   /** After a lost answer the limit may have changed again, so the holds must tell. */
   private void addPut(Request.PutLimit put, ObjectNode line, boolean atOnce) {
     line.put("op", "put").put("limit", put.size()).put("meter", put.spec().meter());
-    if (put.spec().soft()) {
-      line.put("soft", true);
-    }
+    line.put("soft", put.spec().soft());
     line.put("period", put.spec().period().name().toLowerCase(Locale.ROOT));
     line.put("replace", put.replace()).put("if_version", put.ifVersion());
     if (style.periodLimits && atOnce) {

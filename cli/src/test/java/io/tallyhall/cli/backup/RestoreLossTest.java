@@ -189,7 +189,7 @@ class RestoreLossTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aSalvageNamesWhatOnlyTheLostHomeKnew(boolean takesCreditBack) throws IOException {
+  void aSalvageMakesAgainWhatOnlyTheLostHomeKnew(boolean takesCreditBack) throws IOException {
     source.ask(new Request.Grant("w", METER, "paid", 5_000, Answer.NEVER));
     rig.splitOnto("w", source.names.subList(0, 3), source.names.subList(3, 6));
     rig.backUp(false);
@@ -210,11 +210,15 @@ class RestoreLossTest {
         charges.stream().filter(it -> it.position().keyHigh() < 0).findFirst().orElseThrow().key();
     source.ask(Decide.record("w", key, tokens(3_000)));
     List<WorkLine> logged = List.of(line("w", key, 3_000, rig.nowMs()));
+    Request read = new Request.ReadUsage("w", rig.nowMs(), true);
+    Answer before = source.ask(read);
     source.names.subList(0, 3).forEach(source::cutPower);
     rig.backUp(true);
+    MemoryAccess copy = rig.newCluster(0);
 
-    assertThatThrownBy(() -> rig.restore(rig.newCluster(0), billing(logged).withChanges(changes)))
-        .hasMessageContaining(takesCreditBack ? "how much had been used" : "a home range");
+    assertThat(rig.restore(copy, billing(logged).withChanges(changes).guessing()).undetermined())
+        .allMatch(it -> !takesCreditBack && it.missing().contains("a home range"));
+    assertThat(copy.ask(read)).isEqualTo(before);
   }
 
   @Test

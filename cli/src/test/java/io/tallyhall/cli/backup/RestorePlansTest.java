@@ -110,12 +110,12 @@ class RestorePlansTest extends LoggedCluster {
   }
 
   @Test
-  void anAnchorThatMetAHoldNeedsTheUsageAfterIt() throws IOException {
+  void anAnchorTakesOverTheBackupsOpenHold() throws IOException {
     putPlan("free", 100, true);
     source.ask(Request.Decide.reserve("acme", "hold", tokens(40), 3_600_000));
     rig.backUp(false);
     putWorkspace(anchored(), null);
-    assertUndetermined(logs(), "the usage just after");
+    assertSame(restore(logs()));
 
     var line = (WorkspaceLine) log.removeLast();
     List<WorkspaceLine.Row> rows =

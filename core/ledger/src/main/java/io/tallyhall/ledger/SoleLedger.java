@@ -260,15 +260,21 @@ public final class SoleLedger {
     return account().kind(limit).read(pool.pool().cap(), pool.counters(), pool.repaid());
   }
 
-  /** By key, what is left of that name's credit and of its current period's grants. */
+  /** What is left of that name's credit, by key, and of its current period's grants in all. */
   public Map<String, Long> balances(String name) {
     Map<String, Long> left = new TreeMap<>();
     for (CreditPools.Place place : account().credits().withGrants(name)) {
       Period period = place.allotment().period();
-      if (place.credits().shares() > 0 || period.contains(ledger.timeMs())) {
+      if (place.credits().shares() > 0
+          || (place.limit().live() && period.contains(ledger.timeMs()))) {
         place.spending(standing(place.limit().id(), period.middleMs()).used()).left().stream()
             .filter(credit -> credit.share() > 0)
-            .forEach(credit -> left.merge(credit.key(), credit.share(), Long::sum));
+            .forEach(
+                credit ->
+                    left.merge(
+                        place.credits().get(credit.key()) == null ? "" : credit.key(),
+                        credit.share(),
+                        Long::sum));
       }
     }
     return left;

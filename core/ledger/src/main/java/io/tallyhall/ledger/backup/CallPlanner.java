@@ -107,7 +107,7 @@ final class CallPlanner {
     }
     if (reading.used() != null || holds == Guess.Holds.BRIEF) {
       endUpTo(requireNonNullElse(reading.used(), reading.limit()), reading.limit(), turn);
-    } else {
+    } else if (holds != Guess.Holds.LONG_AND_SMALL) {
       endDoubtful(rest -> rest.is(Work.Kind.AT_ONCE), reading.limit() - stillToFit(), turn);
     }
     used = Math.max(used, requireNonNullElse(reading.used(), 0L));
@@ -157,11 +157,13 @@ final class CallPlanner {
   /** A hold that bills nothing and has no room must have been released before. */
   private void holdAtMost(long mostHeld, Turn turn) {
     open.removeIf(rest -> rest.hasEnded);
-    long room =
-        mostHeld
-            - open.stream()
-                .mapToLong(it -> Math.min(it.size, it.fitted))
-                .reduce(0, MergedBudget::sum);
+    long room = Math.max(0, mostHeld);
+    for (Rest rest :
+        open.stream().sorted(Comparator.comparing(it -> !it.work.isImagedHold())).toList()) {
+      // The rest of such work fitted because the limit rose again.
+      rest.size = room < Math.min(rest.size, rest.fitted) ? room : rest.size;
+      room -= Math.min(rest.size, rest.fitted);
+    }
     Comparator<Rest> byClaim =
         Comparator.comparing((Rest it) -> it.doubtful == 0)
             .thenComparing(it -> !it.work.isImagedHold());
@@ -189,9 +191,9 @@ final class CallPlanner {
   private void end(Rest rest, long fitted, long doubtful, Turn by) {
     rest.fitted -= fitted;
     rest.doubtful -= doubtful;
-    long left = rest.fitted + rest.doubtful;
-    rest.hasEnded = left == 0;
-    long size = rest.hasEnded ? rest.size : Math.clamp(rest.size - left, 0, fitted + doubtful);
+    rest.hasEnded = rest.fitted + rest.doubtful == 0;
+    long size =
+        rest.hasEnded ? rest.size : Math.clamp(rest.size - rest.fitted, 0, fitted + doubtful);
     rest.size -= size;
     boolean isBrief =
         holds == Guess.Holds.BRIEF

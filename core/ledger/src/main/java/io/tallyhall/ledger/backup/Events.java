@@ -7,6 +7,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.SoleLedger;
+import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
@@ -115,8 +116,9 @@ final class Events {
     event.confinedTo(budget.period.isEndless() ? 0 : budget.period.startMs(), untilMs - 1);
     if (live == null || live.id() != budget.limit || event.atMs != change.atMs()) {
       long liveMs = budgets.nearestLiveMs(budget, event.atMs);
+      // It must follow the PUT of that instant.
       event.confinedTo(
-          liveMs > event.atMs ? liveMs : 0, liveMs < event.atMs ? liveMs : Answer.NEVER);
+          liveMs > event.atMs ? liveMs + 1 : 0, liveMs < event.atMs ? liveMs : Answer.NEVER);
     }
     // Its answer shows that the changes before it came earlier than their lines say.
     events.stream()
@@ -188,7 +190,7 @@ final class Events {
       addChangesThatHomeLacks();
       budgets.periods().all().stream()
           .filter(budgets::isCutDuringTheBackup)
-          .forEach(it -> addCut(it, input.timeMs()));
+          .forEach(it -> addCut(it, input.timeMs(), input.clockErrorMs()));
     }
     for (LoggedChange each : log) {
       if (each instanceof TakeBackLine line
@@ -254,24 +256,29 @@ final class Events {
   }
 
   /** Holders may have admitted work until they heard of it. */
-  private void addCut(MergedBudget budget, long endMs) {
+  private void addCut(MergedBudget budget, long endMs, long clockErrorMs) {
     long throughMs =
         events.stream()
             .filter(it -> it.isAbout(budget.name))
             .mapToLong(it -> it.atMs - 1)
             .reduce(Math.min(endMs + 1, budget.period.endMs() - 1), Math::min);
-    boolean isUnderWay = budgets.homes().poolOf(budget).isBeingCut();
+    Pool pool = budgets.homes().poolOf(budget);
     Event cut =
         new Event(
             Event.Kind.CUTS,
             "the cut that was under way during the backup",
             budget.name,
-            isUnderWay ? throughMs : budgets.startMs(),
+            pool.isBeingCut() ? throughMs : budgets.startMs(),
             Event.unanswered(ledger -> ledger.cut(budget.limit, budget.period.middleMs())));
     Limit limit = budgets.homes().limits().limit(budget.limit);
     for (ChangeLine put : imagedPuts) {
-      if (put.name().equals(budget.name) && put.leaves(limit) && put.version() == limit.version()) {
-        cut.reading = readingOf(put, budget);
+      if (put.name().equals(budget.name)
+          && put.leaves(limit)
+          && put.sentAtMs() <= cut.atMs + clockErrorMs
+          && readingOf(put, budget) instanceof Event.Reading read) {
+        // Home's image may have later grants too.
+        cut.reading =
+            new Event.Reading(budget, Math.max(read.limit(), pool.capOncePaid()), read.used());
       }
     }
     events.addFirst(cut.between(budgets.startMs(), cut.atMs));

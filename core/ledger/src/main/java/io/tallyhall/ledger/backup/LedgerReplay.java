@@ -3,6 +3,7 @@ package io.tallyhall.ledger.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Status;
 import io.tallyhall.ledger.SoleLedger;
 import io.tallyhall.ledger.budget.Standing;
 import io.tallyhall.ledger.limits.Limit;
@@ -29,6 +30,8 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
             && budgets.periods().all().stream()
                 .flatMap(budget -> budget.works().stream())
                 .anyMatch(work -> work.kind() != Work.Kind.AT_ONCE);
+    // Without its usage, a reading may hide a hold that is in no log.
+    holdsMatter |= events.stream().anyMatch(it -> it.reading != null && it.reading.used() == null);
     for (Guess guess : Guess.ALL.subList(1, Guess.ALL.size())) {
       if (guess.holds() == Guess.Holds.BRIEF ? !events.isEmpty() : holdsMatter) {
         trials.add(tryOut(guess, events));
@@ -38,11 +41,7 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
     best.answers.forEach(
         (event, answer) -> {
           if (answer instanceof Answer.Refused refused) {
-            report.refuse(
-                event.place,
-                event.kind == Event.Kind.TAKES_BACK
-                    ? "the limit had no grant under this key; add its line"
-                    : refused.message());
+            report(event, refused, report);
           }
         });
     best.contradictions.forEach(
@@ -55,6 +54,20 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
           .forEach(name -> compare(name, best, trials));
     }
     return best;
+  }
+
+  private void report(Event event, Answer.Refused refused, MergeReport report) {
+    if (refused.status() != Status.NOT_FOUND) {
+      report.refuse(event.place, refused.message());
+    } else if (event.kind == Event.Kind.TAKES_BACK) {
+      report.refuse(event.place, "the limit had no grant under this key; add its line");
+    } else {
+      doubts.add(
+          event.name,
+          event.fromMs,
+          event.throughMs,
+          "the true time of " + event.place + ", a grant that met no limit");
+    }
   }
 
   private Trial tryOut(Guess guess, List<Event> events) {

@@ -38,6 +38,7 @@ final class Trial {
   final boolean hasDueEvents;
 
   private final Map<MergedBudget, Map<Object, Long>> fits = new HashMap<>();
+  private final Map<MergedBudget, Long> lastLimits = new HashMap<>();
   private final Schedule schedule;
   private final TrialCalls calls;
 
@@ -136,7 +137,12 @@ final class Trial {
         row.used() < requireNonNullElse(reading.used(), 0L)
             && row.used() + row.held() >= row.limit()
             && schedule.guess.changes() == Guess.Changes.EARLY;
-    if (row.limit() != reading.limit() || cameTooEarly) {
+    // A hold that is in no log may have kept an earlier cut from falling.
+    long highest = Math.max(row.limit(), lastLimits.getOrDefault(reading.budget(), 0L));
+    if (!reading.budget().isSoft()) {
+      lastLimits.put(reading.budget(), reading.limit());
+    }
+    if (reading.limit() < row.limit() || reading.limit() > highest || cameTooEarly) {
       String missing = "a change that explains the period_limit of " + event.place;
       contradictions.add(
           new Contradiction(

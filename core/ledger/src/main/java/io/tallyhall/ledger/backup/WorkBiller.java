@@ -466,7 +466,8 @@ record WorkBiller(
    *
    * @param billedIn those that {@link #bill} gave it; empty if it was not billed
    */
-  void noteLogged(WorkLine line, @Nullable Hold hold, List<MergedBudget> billedIn) {
+  void noteLogged(
+      WorkLine line, @Nullable Hold hold, List<MergedBudget> billedIn, boolean inDoubt) {
     KeyRecord billed = billedAs(line, hold);
     long timeMs = billed == null ? line.timeMs() : billed.decidedAtMs();
     List<Limit> counting =
@@ -481,7 +482,7 @@ record WorkBiller(
       if (amount > 0) {
         boolean held = hold != null || line.mayHaveHeld();
         MergedBudget budget = budgets.periods().at(limit.id(), timeMs);
-        budget.noteLogged(line, timeMs, amount, held, billedIn.contains(budget));
+        budget.noteLogged(line, timeMs, amount, held, !inDoubt && billedIn.contains(budget));
         subjects.noteLogged(Details.partyOf(work().detailsOf(line, hold)), budget, amount, timeMs);
       }
     }

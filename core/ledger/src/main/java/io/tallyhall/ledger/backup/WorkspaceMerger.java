@@ -204,7 +204,7 @@ final class WorkspaceMerger {
       biller.noteInWindows(work.line, work.hold);
     }
     if (unsure || countedThroughMs > budgets.startMs()) {
-      biller.noteLogged(work.line, work.hold, met);
+      biller.noteLogged(work.line, work.hold, met, work.fate == Fate.IN_DOUBT);
     }
     return new Billed(work, work.fate == Fate.BILLED ? met : List.of());
   }
