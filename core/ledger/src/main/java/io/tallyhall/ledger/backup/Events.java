@@ -272,10 +272,11 @@ final class Events {
             Event.unanswered(ledger -> ledger.cut(budget.limit, budget.period.middleMs())));
     Limit limit = budgets.homes().limits().limit(budget.limit);
     for (ChangeLine put : imagedPuts) {
+      Event.Reading read = readingOf(put, budget);
       if (put.name().equals(budget.name)
           && put.leaves(limit)
           && put.sentAtMs() <= cut.atMs + clockErrorMs
-          && readingOf(put, budget) instanceof Event.Reading read) {
+          && read != null) {
         // Home's image may have later grants too.
         cut.reading =
             new Event.Reading(budget, Math.max(read.limit(), pool.capOncePaid()), read.used());

@@ -32,7 +32,7 @@ final class Trial {
   /**
    * The holds of the images that no line ends and that have ended, and whether before their time.
    */
-  final Map<Object, Boolean> endedHolds = new IdentityHashMap<>();
+  final IdentityHashMap<Object, Boolean> endedHolds = new IdentityHashMap<>();
 
   /** Whether credit came due, before which the order of calls may matter. */
   final boolean hasDueEvents;

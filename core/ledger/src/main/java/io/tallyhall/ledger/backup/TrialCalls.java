@@ -22,7 +22,8 @@ final class TrialCalls {
   private final Schedule schedule;
   private final ObjLongConsumer<Call> fitted;
   private final NavigableSet<Open> byEnd =
-      new TreeSet<>(Comparator.comparing((Open it) -> it.call.end()).thenComparing(Open::number));
+      new TreeSet<>(
+          Comparator.comparing((Open it) -> it.call.end()).thenComparingInt(Open::number));
 
   /** By name, the holds whose end would give room back, the largest first. */
   private final Map<String, NavigableSet<Open>> sparing = new HashMap<>();
@@ -186,6 +187,6 @@ final class TrialCalls {
         _ ->
             new TreeSet<>(
                 Comparator.comparingLong((Open it) -> -it.call.spare())
-                    .thenComparing(Open::number)));
+                    .thenComparingInt(Open::number)));
   }
 }
