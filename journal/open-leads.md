@@ -57,7 +57,7 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 A seed repeats its run only on the build that found it.
 
-- At 0.6.0, seed 910002224 stalled while reading the feed, and 910002607 during clean restarts. They were two of 4,000.
+- At 0.6.0, seed 910002607 stalled during clean restarts, since one lane had no agreed time while the others had.
 - [Earlier builds](seeds-of-0.6.md#the-hunt-on-the-last-builds) stalled in seeds 72046911, 72047428, 72049537 and 73004307. Seed 72013327 was never replayed.
 - Seeds 66167678, 66176730 and 66177621 were never traced, and in 66166864 a node was ready with no leader or no time. ([story](last-seeds.md))
 - Two seeds with lanes stalled beside a steady delay. ([story](lanes.md))

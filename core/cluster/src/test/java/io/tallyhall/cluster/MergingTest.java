@@ -119,6 +119,34 @@ class MergingTest {
     return cluster.nodes.stream().filter(node -> sealsOn(node) > 0).findFirst().orElseThrow();
   }
 
+  @Test
+  void aNodeMovesUnaidedThoughOneOfItsRangesHasMergedAway() {
+    start(4);
+    split(2, null);
+    cluster.run(5_000);
+    List<TestNode> voters =
+        cluster.ranges("shop").getLast().replicas().stream()
+            .filter(name -> !name.equals("n1"))
+            .map(cluster::node)
+            .toList();
+    TestNode moving = voters.getFirst();
+    TestNode removed = voters.getLast();
+    moving.kill();
+    cluster.plan(1).node("n5").start();
+    split(1, null);
+    cluster.run(120_000);
+    assertThat(cluster.ranges("shop")).hasSize(1);
+    cluster.admin(
+        cluster.node("n1"), new AdminRequest.Drain(removed.name, false), AdminReply.class);
+    cluster.await("it is drained", 120_000, () -> removed.cluster.replicas().all().isEmpty());
+    removed.kill();
+
+    moving.address = "moved:1";
+    moving.start();
+
+    cluster.await("it has moved", 30_000, moving::isReady);
+  }
+
   private static long sealsOn(TestNode node) {
     return node.host.views().stream().filter(view -> view.seal() != null).count();
   }

@@ -70,6 +70,26 @@ class AbsorptionTest {
     assertMergedEverywhere();
   }
 
+  @Test
+  void aVoterThatMissedTheMergeAndASplitStandsInForOneThatDies() {
+    addToTheRight();
+    cluster.add(0, 1_500);
+    seal();
+    cluster.run(100);
+    cluster.isolate(c);
+    absorb();
+    c.killLeavingItsNote();
+    cluster.split(RANGE, FIRST_RIGHT_KEY);
+    cluster.add(2_000, 3_500);
+    cluster.node(2).cutPower();
+    cluster.heal();
+    c.start();
+    cluster.run(10_000);
+
+    cluster.add(FIRST_RIGHT_KEY + 20, FIRST_RIGHT_KEY + 30);
+    cluster.assertComplete(c);
+  }
+
   private void addToTheRight() {
     cluster.add(FIRST_RIGHT_KEY, FIRST_RIGHT_KEY + 20);
   }

@@ -2,6 +2,7 @@ package io.tallyhall.cluster.identity;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether this node may take its identity's place unaided. The other process may be running behind
@@ -25,13 +27,14 @@ import java.util.stream.Stream;
  * side, of voters that are not moving themselves.
  */
 final class StayingVoters {
-  private record Voters(long group, long generation, List<Long> nodes) {}
+  /** A node of release 0.6.0 sends no {@code bounds}. */
+  private record Voters(long group, long generation, List<Long> nodes, @Nullable Bounds bounds) {}
 
   private record Witness(Member member, boolean hasTakenTheClaim, long millis) {}
 
   private record Listed(List<Voters> groups) {}
 
-  /** Answers with those of the groups that it has at a later generation. */
+  /** Answers with those of the groups that it has, or has merged, at a later generation. */
   private static final RpcMethod<Listed, Listed> LATER_VOTERS =
       new RpcMethod<>("later-voters", Listed.class, Listed.class);
 
@@ -94,7 +97,7 @@ final class StayingVoters {
       witnesses.put(id, new Witness(answer.self(), hasTakenTheClaim, timers.nowMillis()));
     }
     ownGroupsByWitness.put(id, answer.askersGroups());
-    askForLaterVoters(address, id);
+    askForLaterVoters(address, answer);
     rollCall.ask(
         address,
         fellows().toList(),
@@ -138,10 +141,12 @@ final class StayingVoters {
     return answers(voter) && requireNonNull(witnesses.get(voter)).hasTakenTheClaim();
   }
 
-  private void askForLaterVoters(String address, long witness) {
+  private void askForLaterVoters(String address, RollCall.Answer witness) {
     List<Voters> lacking =
         ownGroups()
-            .filter(group -> group.nodes().contains(witness))
+            .filter(
+                group ->
+                    witness.isFromASettledMember() || group.nodes().contains(witness.self().id()))
             .filter(group -> !hasMajority(group.nodes(), this::answers))
             .limit(MAX_GROUPS_ASKED)
             .toList();
@@ -163,11 +168,25 @@ final class StayingVoters {
     List<Voters> later = new ArrayList<>();
     for (Voters group : asked.groups()) {
       ReplicaView view = replicas.view(group.group());
+      view = view == null ? absorberOf(group) : view;
       if (view != null && view.generation() > group.generation() && !view.voters().isEmpty()) {
-        later.add(votersOf(view));
+        later.add(new Voters(group.group(), view.generation(), view.voters(), group.bounds()));
       }
     }
     return new Listed(later);
+  }
+
+  /** A range keeps its first position for life, so a later one that has it has absorbed it. */
+  private @Nullable ReplicaView absorberOf(Voters range) {
+    Bounds had = range.bounds();
+    if (had == null || range.group() == Groups.DIRECTORY) {
+      return null;
+    }
+    return replicas.all().stream()
+        .filter(view -> view.group() != Groups.DIRECTORY && view.generation() > range.generation())
+        .filter(view -> view.bounds() != null && view.bounds().contains(had.first()))
+        .findAny()
+        .orElse(null);
   }
 
   private Voters latest(Voters group) {
@@ -176,7 +195,7 @@ final class StayingVoters {
   }
 
   private static Voters votersOf(ReplicaView view) {
-    return new Voters(view.group(), view.generation(), view.voters());
+    return new Voters(view.group(), view.generation(), view.voters(), view.bounds());
   }
 
   private Stream<Member> find(long id) {
@@ -205,7 +224,9 @@ final class StayingVoters {
     JoinResponse admission = requireNonNull(file.content().admission());
     Stream<Voters> directory =
         admission.contacts().ranges().stream()
-            .map(range -> new Voters(range.group(), range.generation(), range.voters()));
+            .map(
+                range ->
+                    new Voters(range.group(), range.generation(), range.voters(), range.bounds()));
     Stream<Voters> held =
         replicas.all().stream()
             .filter(view -> view.voters().contains(node))

@@ -63,6 +63,11 @@ public final class LocalReplica implements Replica, RaftHost {
      * @param areNew all were made since the node started
      */
     void splitsSkipped(LocalReplica parent, Bounds taken, boolean areNew);
+
+    /**
+     * A snapshot is about to skip a merge, and any splits after it, that no earlier run applied.
+     */
+    void newMergeSkipped(LocalReplica left);
   }
 
   private record Proposal(long index, Object token) {}
@@ -496,11 +501,15 @@ public final class LocalReplica implements Replica, RaftHost {
     }
     Bounds before = positions();
     boolean areNew = hasAppliedAllOlderSplits();
+    long mergedAt = header.config().merges().mergedAt();
     if (!drive().install(header.last(), header.membership(), header.history())) {
       return false;
     }
     if (before != null && !restored.bounds().covers(before)) {
       owner.splitsSkipped(this, new Bounds(restored.bounds().last().next(), before.last()), areNew);
+    }
+    if (before != null && areNew && mergedAt > mergedAt()) {
+      owner.newMergeSkipped(this);
     }
     follow();
     state = restored;

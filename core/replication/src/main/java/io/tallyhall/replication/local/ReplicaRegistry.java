@@ -12,6 +12,7 @@ import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.PeerNodes;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Vote;
+import io.tallyhall.replication.Seal;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.replication.persistence.Checkpoint;
 import io.tallyhall.replication.persistence.DamagedGroups;
@@ -478,13 +479,29 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   @Override
   public void splitsSkipped(LocalReplica parent, Bounds taken, boolean areNew) {
     damage.gaveUp(parent.group(), taken);
-    if (!areNew) {
-      return;
+    if (areNew) {
+      noteNew(new Taken(taken, parent.mergedAt()));
     }
+  }
+
+  /** The skipped splits may also have given off what the sealed neighbour had. */
+  @Override
+  public void newMergeSkipped(LocalReplica left) {
+    long earliestMerge = requireNonNull(left.state()).config().generation() + 1;
+    for (LocalReplica right : byGroup.values()) {
+      Bounds bounds = right.positions();
+      Seal seal = bounds == null ? null : right.lastLoggedSeal();
+      if (seal != null && seal.into() == left.group() && right.hasAppliedAllOlderSplits()) {
+        noteNew(new Taken(requireNonNull(bounds), Math.max(earliestMerge, right.mergedAt())));
+      }
+    }
+  }
+
+  private void noteNew(Taken taken) {
     if (takenByNewSplits.size() == MAX_SKIPPED_SPLITS) {
       takenByNewSplits.remove();
     }
-    takenByNewSplits.add(new Taken(taken, parent.mergedAt()));
+    takenByNewSplits.add(taken);
   }
 
   /** A split never replaces what a snapshot has built, nor revives what has been removed. */
