@@ -2,7 +2,6 @@ package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.platform.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -91,28 +90,28 @@ final class Merge {
   }
 
   Step step(int maxRecords) throws IOException {
-    try {
-      if (!begun) {
-        begun = true;
-        for (List<RecordFile> chain : MergedRows.chains(inputs)) {
-          rows.add(
-              chain.stream().map(file -> new FileCursor(file, Bounds.ALL, badBlocks)).iterator());
-        }
+    if (!begun) {
+      begun = true;
+      for (List<RecordFile> chain : MergedRows.chains(inputs)) {
+        rows.add(
+            chain.stream().map(file -> new FileCursor(file, Bounds.ALL, badBlocks)).iterator());
       }
-      copy(maxRecords);
-      List<BadBlock> skipped = List.copyOf(badBlocks);
-      badBlocks.clear();
-      if (skipped.stream().anyMatch(this::mustWaitFor)) {
-        // The disk may be mended, and the inputs may be the only copy.
-        batch.abandon();
-        return new Step(skipped, Optional.empty(), true);
-      }
-      return new Step(
-          skipped, rows.isEmpty() ? Optional.of(batch.finish()) : Optional.empty(), false);
-    } catch (Disk.FullException e) {
-      batch.abandon();
-      throw e;
     }
+    copy(maxRecords);
+    List<BadBlock> skipped = List.copyOf(badBlocks);
+    badBlocks.clear();
+    if (skipped.stream().anyMatch(this::mustWaitFor)) {
+      // The disk may be mended, and the inputs may be the only copy.
+      batch.abandon();
+      return new Step(skipped, Optional.empty(), true);
+    }
+    return new Step(
+        skipped, rows.isEmpty() ? Optional.of(batch.finish()) : Optional.empty(), false);
+  }
+
+  /** Blocks. */
+  void deleteOutput() throws IOException {
+    batch.abandon();
   }
 
   private void copy(int maxRecords) throws IOException {

@@ -1,10 +1,12 @@
 package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.StorageSettings;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -171,15 +173,16 @@ final class Merger {
     }
     stepping = true;
     Merge merge = Collections.min(merges, Comparator.comparingLong(each -> each.records));
+    List<Merge> all = List.copyOf(merges);
     environment
         .workers()
         .submit(
             Workers.Lane.MERGE,
-            () -> merge.step(settings.tableRecords()),
+            () -> stepOrGiveUp(merge, all),
             step -> stepped(merge, step),
             failure -> {
               DiskFailures.stopUnlessFull(failure);
-              end(merge);
+              List.copyOf(merges).forEach(this::end);
               environment
                   .timers()
                   .after(
@@ -189,6 +192,18 @@ final class Merger {
                         plan();
                       });
             });
+  }
+
+  /** On a full disk all give up, since one that waited would keep its inputs from being freed. */
+  private Merge.Step stepOrGiveUp(Merge merge, List<Merge> all) throws IOException {
+    try {
+      return merge.step(settings.tableRecords());
+    } catch (Disk.FullException full) {
+      for (Merge each : all) {
+        each.deleteOutput();
+      }
+      throw full;
+    }
   }
 
   private void stepped(Merge merge, Merge.Step step) {

@@ -57,6 +57,20 @@ class FullStoreTest {
   }
 
   @Test
+  void noMergeKeepsItsFilesOnceOneHasFoundTheDiskFull() throws IOException {
+    TestStore node = new TestStore(1);
+    for (int i = 0; node.store.stats().merges() < 8; i++) {
+      node.put(node.anyPosition(), node.now() - (i % 10) * HOUR_MS);
+      while (node.machine.workers().runOne(Workers.Lane.FLUSH)) {}
+    }
+    node.machine.disk().setCapacity(0);
+
+    while (node.machine.workers().runOne(Workers.Lane.MERGE)) {}
+
+    assertThat(node.store.stats().merges()).isZero();
+  }
+
+  @Test
   void aCrashAtAnyStepOfFreeingAFullDiskLosesNothingAndRemembersWhatItForgot() throws IOException {
     for (int step = 0; step < 60; step++) {
       TestStore node = new TestStore(step);
