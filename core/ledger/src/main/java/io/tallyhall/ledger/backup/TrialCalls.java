@@ -32,7 +32,7 @@ final class TrialCalls {
    * Between two events the order of calls changes no total. So long holds and the work that may be
    * overage wait for the next event, and get the room that the other work has left.
    */
-  private final NavigableSet<Open> waiting = new TreeSet<>(Comparator.comparing(Open::number));
+  private final NavigableSet<Open> waiting = new TreeSet<>(Comparator.comparingInt(Open::number));
 
   private long waitingUntilMs = Answer.NEVER;
   private final Map<MergedBudget, Long> mustFit = new LinkedHashMap<>();
