@@ -118,7 +118,10 @@ final class Events {
       long liveMs = budgets.nearestLiveMs(budget, event.atMs);
       // It must follow the PUT of that instant.
       event.confinedTo(
-          liveMs > event.atMs ? liveMs + 1 : 0, liveMs < event.atMs ? liveMs : Answer.NEVER);
+          liveMs >= event.atMs && budgets.limitSet().limit(budget.limit).msFromASwitch(liveMs) == 0
+              ? liveMs + 1
+              : 0,
+          liveMs < event.atMs ? liveMs : Answer.NEVER);
     }
     // Its answer shows that the changes before it came earlier than their lines say.
     events.stream()
