@@ -47,6 +47,7 @@ final class RiggedCustomer {
   private boolean hasSubjects;
   private long sweptAtMs;
   private boolean isInAHurry;
+  private boolean isEarly;
   private int plans;
 
   String take(Step step) {
@@ -54,6 +55,7 @@ final class RiggedCustomer {
       case Step.Wait wait -> waitUntil(START_MS + wait.untilMs(), wait.health());
       case Step.Aside aside -> make(aside);
       default -> {
+        pass(isEarly ? 0 : sweptAtMs - rig.millis());
         if (step instanceof Step.Change change && change.plan() != null) {
           putPlan(change.plan());
         }
@@ -99,6 +101,10 @@ final class RiggedCustomer {
       for (LimitUsage row : rows(new ReadSubject(SHOP, Party.of(subject), null))) {
         addBill(subject, row, figures);
         figures.remaining(subject, row.remaining());
+        if (row.periodEndMs() != Answer.NEVER) {
+          rows(new ReadSubject(SHOP, Party.of(subject), row.periodStartMs() - 1))
+              .forEach(last -> addBill(subject, last, figures));
+        }
       }
     }
     return figures;
@@ -241,6 +247,7 @@ final class RiggedCustomer {
   private void make(Step.Aside aside) {
     switch (aside) {
       case READ -> {}
+      case EARLY -> isEarly = true;
       case AT_ONCE -> isInAHurry = true;
       case PAUSE -> pass(SWEEP_MS);
       case NEW_LEADERS -> rig.ranges.forEach(range -> range.changeLeader(true));
@@ -264,10 +271,9 @@ final class RiggedCustomer {
   private void waitUntil(long untilMs, Step.Health health) {
     switch (health) {
       case UP -> passThroughEachInstant(untilMs);
-      case DOWN, DOWN_UNTIL_THE_NEXT_CALL -> {
+      case DOWN -> {
         rig.skipTo(lastInstantAt(untilMs));
         rig.ranges.forEach(range -> range.changeLeader(true));
-        pass(health == Step.Health.DOWN ? 3 * SWEEP_MS : 0);
       }
       case HOME_AWAY, LAST_RANGE_AWAY -> {
         Rig.Range away =
@@ -277,7 +283,8 @@ final class RiggedCustomer {
         away.frozen = false;
       }
     }
-    sweptAtMs = rig.millis() + SWEEP_MS;
+    sweptAtMs = rig.millis() + (health == Step.Health.UP ? 0 : 3 * SWEEP_MS);
+    isEarly = false;
   }
 
   private void passThroughEachInstant(long untilMs) {

@@ -68,6 +68,9 @@ public final class Histories {
     int pausePercent = pick(List.of(0, 20, 60));
     for (int left = random.nextInt(10, 60); left > 0; left--) {
       steps.add(pick(choices).get());
+      if (steps.getLast() instanceof Step.Wait && has(Ingredient.EARLY_CALLS)) {
+        steps.add(Step.Aside.EARLY);
+      }
       if (chance(pausePercent)) {
         steps.add(Step.Aside.PAUSE);
       } else if (has(Ingredient.SAME_MILLISECOND) && chance(50)) {

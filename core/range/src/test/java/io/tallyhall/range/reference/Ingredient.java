@@ -21,5 +21,7 @@ public enum Ingredient {
   SUBJECTS,
   SPLITS,
   OUTAGES,
+  /** A call right after an outage, before what came due in it has been swept. */
+  EARLY_CALLS,
   SAME_MILLISECOND
 }

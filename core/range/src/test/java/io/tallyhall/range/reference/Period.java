@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -86,18 +85,24 @@ final class Period {
     note(source, amount);
   }
 
-  /**
-   * Free size takes over from grants. Then room pays overage, and at last soft holds' pledges do.
-   */
-  void balance() {
-    relieve(size, Long.MAX_VALUE, 0);
-    pay(Span::overage);
-    for (Span debtor : spans) {
-      yieldPledges(debtor.overage(), debtor::add);
-    }
+  /** Free size takes over what live grants have paid, last source first. */
+  void relieveBySize() {
+    beforeOpenSpan(
+        () -> {
+          for (Source grant : sources().reversed()) {
+            spans.forEach(span -> span.replace(grant, size, Math.min(size.free, noted(size))));
+          }
+        });
   }
 
-  void yieldPledges(long wanted, ObjLongConsumer<Source> taker) {
+  /** Room pays overage, the oldest first, and then the pledges of soft holds do. */
+  void repay() {
+    pay(Span::overage);
+    yieldPledges(total(Span::overage));
+    pay(Span::overage);
+  }
+
+  void yieldPledges(long wanted) {
     if (wanted == 0 || !limit.terms.soft()) {
       return;
     }
@@ -106,57 +111,34 @@ final class Period {
       for (Span span : spans.reversed()) {
         long amount = Math.min(left, span.pledged(source));
         span.giveBack(source, amount);
-        taker.accept(source, amount);
+
         left -= amount;
       }
     }
   }
 
-  /** Each grant that a hold has freed takes over in the later spans, which may free another. */
-  void passOn(Map<Source, Long> unused, int firstSpan) {
+  /** The grants that a hold has freed take over in each later span, which may free others. */
+  void passOn(Map<Source, Long> unused, Span from) {
     TreeMap<Source, Long> freed = new TreeMap<>(Source.PAYING_ORDER);
     freed.putAll(unused);
     freed.remove(size);
-    while (!freed.isEmpty()) {
-      Source grant = freed.firstKey();
-      long amount = freed.pollFirstEntry().getValue();
-      long freeWithout = grant.free - amount;
-      relieve(grant, amount, firstSpan)
-          .forEach((later, part) -> freed.merge(later, part, Long::sum));
-      grant.removed += grant.isTakenBack ? grant.free - freeWithout : 0;
-    }
+    beforeOpenSpan(
+        () -> {
+          for (Span span : spans.subList(spans.indexOf(from) + 1, spans.size())) {
+            for (Source grant : List.copyOf(freed.keySet())) {
+              for (Source later : span.lastSourceFirst()) {
+                long amount = span.replace(later, grant, freed.getOrDefault(grant, 0L));
+                freed.merge(grant, -amount, Long::sum);
+                freed.merge(later, amount, Long::sum);
+              }
+            }
+          }
+        });
+    freed.forEach((grant, amount) -> grant.removed += grant.isTakenBack ? amount : 0);
   }
 
   void pledgeToSoftHolds() {
     pay(Span::debt);
-  }
-
-  /**
-   * The source takes over what later live ones have paid, from that span on. The open span is only
-   * a total, so it gets the first sources that the closed ones leave.
-   */
-  private Map<Source, Long> relieve(Source source, long most, int firstSpan) {
-    Map<Source, Long> freed = new HashMap<>();
-    Span open = isCurrent() ? spans.getLast() : null;
-    long undealt = open == null ? 0 : open.giveAllBack();
-    long budget = most;
-    for (Source later : sources().reversed()) {
-      for (Span span : spans) {
-        if (source.paysBefore(later) && span.number >= firstSpan && source.couldPayFor(span)) {
-          long amount =
-              Math.clamp(
-                  Math.min(source.free, noted(source)), 0, Math.min(budget, span.part(later)));
-          span.giveBack(later, amount);
-          span.add(source, amount);
-          budget -= amount;
-          freed.merge(later, amount, Long::sum);
-        }
-      }
-    }
-    if (open != null) {
-      open.draw(undealt);
-    }
-    return freed;
   }
 
   void turnFinalUnlessWaiting(Set<Job> openHolds) {
@@ -173,6 +155,15 @@ final class Period {
 
   long total(ToLongFunction<Span> figure) {
     return spans.stream().mapToLong(figure).sum();
+  }
+
+  /** The open span is only a total, so it gets the first sources that the closed ones leave. */
+  private void beforeOpenSpan(Runnable takeOver) {
+    long undealt = isCurrent() ? spans.getLast().giveAllBack() : 0;
+    takeOver.run();
+    if (undealt > 0) {
+      spans.getLast().draw(undealt);
+    }
   }
 
   private void pay(ToLongFunction<Span> owed) {

@@ -20,7 +20,7 @@ final class Purse {
 
   private Source rollover = newBalance();
   private @Nullable Period current;
-  private int spansMade;
+  int spansMade;
 
   Span openSpan() {
     return requireNonNull(current).spans.getLast();
@@ -40,14 +40,15 @@ final class Purse {
   /** Makes that limit's period the current one, with the limit's present size. */
   void enter(Limit limit, @Nullable Limit predecessor, long nowMs) {
     Period period = periodOf(limit, nowMs);
-    if (!period.equals(current)) {
+    boolean isAnother = !period.equals(current);
+    if (isAnother) {
       leaveCurrent();
       current = period;
       period.reachEverything();
       periods.remove(period);
       periods.add(period);
       period.spans.add(new Span(this, period, ++spansMade));
-    } else if (limit.terms.size() < period.size.amount) {
+    } else if (period.size.isCutIntoBy(limit.terms.size())) {
       closeSpan();
     }
     if (predecessor != null && !periodOf(predecessor, nowMs).spans.isEmpty()) {
@@ -55,8 +56,8 @@ final class Purse {
     }
     boolean isCut = limit.terms.size() < period.size.amount;
     period.size.resize(limit.terms.size());
-    if (isCut || period.size.free < 0) {
-      period.yieldPledges(Long.MAX_VALUE, (_, _) -> {});
+    if (isCut || (isAnother && period.size.free < 0)) {
+      period.yieldPledges(Long.MAX_VALUE);
     }
     balance();
   }
@@ -133,7 +134,8 @@ final class Purse {
       before = freeRoom(unsettled);
       for (int i = 0; i < unsettled.size(); i++) {
         Size size = unsettled.get(i).size;
-        unsettled.get(i).balance();
+        unsettled.get(i).relieveBySize();
+        unsettled.subList(0, i + 1).forEach(Period::repay);
         if (size.balance != null
             && unsettled.stream().skip(i + 1L).noneMatch(it -> it.size.equals(size))) {
           size.rollOver(size.balance, left(size.balance));

@@ -18,6 +18,11 @@ final class Size extends Source {
     super(Kind.SIZE, "size", Step.NEVER, 0);
   }
 
+  /** A cut that takes only free room is like a raise: it closes no span. */
+  boolean isCutIntoBy(long newAmount) {
+    return amount - newAmount > Math.max(0, free);
+  }
+
   void resize(long newAmount) {
     free += newAmount - amount;
     amount = newAmount;

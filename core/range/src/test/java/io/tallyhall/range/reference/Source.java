@@ -46,10 +46,6 @@ class Source {
     return !isExpired && !isTakenBack;
   }
 
-  boolean couldPayFor(Span span) {
-    return span.part(this) > 0 || (firstSpan <= span.number && span.number <= lastSpan);
-  }
-
   long spare() {
     return isLive() ? Math.max(0, free) : 0;
   }

@@ -18,6 +18,9 @@ final class Span implements Tally {
   /** Less what was refunded within the period. */
   private long work;
 
+  /** The number of the span that was open when it last took room. */
+  private int lastDrewIn;
+
   Span(Purse purse, Period period, int number) {
     this.purse = purse;
     this.period = period;
@@ -49,7 +52,7 @@ final class Span implements Tally {
     holds.remove(job);
     work += amount;
     period.billed += amount;
-    period.passOn(shed(limit().terms.soft() ? -debt() : unused), number + 1);
+    period.passOn(shed(limit().terms.soft() ? -debt() : unused), this);
     purse.balance();
   }
 
@@ -111,24 +114,31 @@ final class Span implements Tally {
   void draw(long wanted) {
     long left = wanted;
     for (Source source : wanted > 0 ? period.sources() : List.<Source>of()) {
-      left -= draw(source, left);
+      long amount = period.take(source, left);
+      if (amount > 0) {
+        parts.merge(source, amount, Long::sum);
+        lastDrewIn = purse.spansMade;
+      }
+      left -= amount;
     }
-  }
-
-  long draw(Source source, long wanted) {
-    long amount = period.take(source, wanted);
-    if (amount > 0) {
-      parts.merge(source, amount, Long::sum);
-    }
-    return amount;
   }
 
   long giveAllBack() {
     return sum(shed(Long.MAX_VALUE));
   }
 
-  void add(Source source, long amount) {
-    giveBack(source, -amount);
+  /** The earlier source takes over up to that much of a live one's part. Returns how much. */
+  long replace(Source later, Source earlier, long most) {
+    boolean couldHaveUsed = earlier.firstSpan <= lastDrewIn && number <= earlier.lastSpan;
+    long amount =
+        couldHaveUsed && later.isLive() && earlier.paysBefore(later)
+            ? Math.clamp(most, 0, part(later))
+            : 0;
+    if (amount > 0) {
+      giveBack(later, amount);
+      giveBack(earlier, -amount);
+    }
+    return amount;
   }
 
   void giveBack(Source source, long amount) {

@@ -143,8 +143,7 @@ public sealed interface Step {
   enum Health {
     UP,
     DOWN,
-    /** The next call arrives before any sweeper has run. */
-    DOWN_UNTIL_THE_NEXT_CALL,
+
     HOME_AWAY,
     LAST_RANGE_AWAY
   }
@@ -155,6 +154,8 @@ public sealed interface Step {
     PAUSE,
     /** The next call comes in the same millisecond as the last. */
     AT_ONCE,
+    /** The next call comes right after the last wait, before any sweeper has run. */
+    EARLY,
     SPLIT,
     MERGE,
     NEW_LEADERS

@@ -11,6 +11,9 @@ final class Subject {
   private final List<Counter> counters = new ArrayList<>();
   private final Map<String, Long> overrides = new HashMap<>();
 
+  /** The room that each hold was given. A soft limit gives none. */
+  private final Map<Job, Long> covered = new HashMap<>();
+
   private static final class Counter implements Tally {
     final Map<Job, Long> holds = new HashMap<>();
     final Subject subject;
@@ -43,11 +46,15 @@ final class Subject {
     @Override
     public void hold(Job job, long more) {
       holds.merge(job, more, Long::sum);
+      subject.covered.merge(job, limit.terms.soft() ? 0 : more, Long::sum);
     }
 
     @Override
     public void bill(Job job, long work) {
-      long covered = limit.terms.soft() ? 0 : Math.min(work, holds.getOrDefault(job, 0L));
+      long covered =
+          holds.containsKey(job) && !limit.terms.soft()
+              ? Math.min(work, subject.covered.getOrDefault(job, 0L))
+              : 0;
       holds.remove(job);
       used += covered;
       overage += work - covered;
@@ -117,9 +124,16 @@ final class Subject {
   }
 
   void read(String owner, Limit limit, long nowMs, Figures figures) {
-    Counter it = counter(limit, nowMs);
-    figures.bill(limit.row(owner, it.endMs), it.used, it.overage, it.refunded, it.held(), false);
-    figures.remaining(owner, it.room());
+    for (Counter it : counters) {
+      if (it.limit.equals(limit)
+          && it.successor == null
+          && it.endMs >= limit.startOfPeriod(nowMs)) {
+        boolean isFinal = it.endMs <= nowMs && it.holds.isEmpty();
+        figures.bill(
+            limit.row(owner, it.endMs), it.used, it.overage, it.refunded, it.held(), isFinal);
+      }
+    }
+    figures.remaining(owner, counter(limit, nowMs).room());
   }
 
   private long sizeOf(Limit limit) {

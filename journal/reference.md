@@ -1,0 +1,45 @@
+# A sequential reference for bills and balances
+
+The [wallet](wallet.md) and its tests came from one model, so they could share a misreading. Another model therefore wrote a reference from the manual and the wallet's five rules, without reading the wallet or the ledger's arithmetic.
+It is the test package `io.tallyhall.range.reference`, and imports nothing of the product.
+
+## How it is used
+
+`AgainstReferenceTest` takes each step of a seeded history on the real ledger and on the reference. It compares each answer's status and amounts. At each read, it compares every row's `used`, `overage`, `refunded`, `held` and `final`, each limit's `remaining`, and each grant's `left`.
+The ledger runs in the range tests' rig, where it is split and merged, changes leaders, and loses one range or all of them while events come due. The reference ignores those steps, so they must change no figure.
+
+```sh
+mvn -B -q -pl core/range -am test -Dsurefire.failIfNoSpecifiedTests=false \
+  -Dtest='AgainstReferenceTest#aChosenMixAgrees' -Dwithout=SUBJECTS,ANCHORS -Dhistories=10000 -DfirstSeed=1 -Dstories=10
+```
+
+`Ingredient` has the names that `without` takes, and `-Dwithout=,` leaves nothing out. A history takes 10 to 15 ms. One that differs is shrunk to a story, in which the ledger's figure comes first:
+
+```text
+  change to plan [tokens 500/2h soft]
+  charge k9 300: allowed
+  put tokens 0/2h soft
+  charge k12 400: allowed
+  refund k12: refunded 400
+  READ
+  => tokens soft 00:00-02:00 has overage 300, not 0
+```
+
+If a story still has a split or an outage, the ledger disagrees with itself, and so is wrong whatever the rules say.
+
+## Where the rules leave a choice
+
+The reference first chose otherwise on these points. Stories showed the ledger's choice, and the reference took it over where the manual allows it. So on these points it is no independent check.
+
+- Free size takes over the last grant first, in the oldest span first, and before any overage is repaid. The open span gets the sources that the closed ones leave.
+- A grant that a hold frees takes over in later spans before the freed size does, even if the grant has ended since. That is what those spans would have spent without the hold.
+- A cut closes a span only if it goes below what the size has paid. What a hold gives back goes to the cut before it repays overage.
+- A soft hold gets its pledges when a span closes, or when it grows in a closed span. Any cut takes all its live pledges.
+- Once the cap has kept some of a size from rolling over, what holds free later does not roll over either.
+- A limit that comes back within its period goes on from the size that it shared, even with `replace`.
+- A subject's override outlasts a plan that changes only whether the limit is soft. A subject's hold has room of its own only while its limit stays hard.
+
+## What it leaves out
+
+Calls come one at a time, so races between callers are left to the simulation. Histories have one meter, periods of one or two hours or a lifetime, and amounts far below the largest.
+They have no members, zones, rates, alerts, suspensions or default plans, and no upgrade or restore. No two holds expire at the same instant, since such holds end in no set order. A read waits for what has just come due.
