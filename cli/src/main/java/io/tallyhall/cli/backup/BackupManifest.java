@@ -46,8 +46,9 @@ record BackupManifest(
   /**
    * @param settingsVersion of the shared settings that had the tokens
    * @param completeUntilMs they lack no earlier revocation; 0 if that is not known
+   * @param readAtMs they have no later change; null before format 6
    */
-  record TokensAge(long settingsVersion, long completeUntilMs) {}
+  record TokensAge(long settingsVersion, long completeUntilMs, @Nullable Long readAtMs) {}
 
   /** Where a part came from. */
   enum Source {
@@ -277,5 +278,11 @@ record BackupManifest(
 
   long newestMs() {
     return parts.stream().mapToLong(Part::newestMs).max().orElseThrow();
+  }
+
+  /** It has nothing later. The tokens and the webhook are read after the last decision. */
+  long endedAtMs() {
+    Long readAtMs = tokensAge == null ? null : tokensAge.readAtMs();
+    return readAtMs == null ? newestMs() : Math.max(newestMs(), readAtMs);
   }
 }

@@ -28,7 +28,7 @@ record ClusterFacts(
         map.retentionMs(),
         map.zoneRules(),
         StoredToken.valuesByName(newest.settings()),
-        new TokensAge(newest.settingsVersion(), completeUntilMs),
+        new TokensAge(newest.settingsVersion(), completeUntilMs, map.timeMs().orElseThrow()),
         Webhook.in(newest.settings()));
   }
 
@@ -55,7 +55,8 @@ record ClusterFacts(
         kept,
         new TokensAge(
             Math.max(tokensAge.settingsVersion(), age == null ? 0 : age.settingsVersion()),
-            before.tokensCompleteUntilMs()),
+            before.tokensCompleteUntilMs(),
+            tokensAge.readAtMs()),
         isBehind ? before.webhook() : webhook);
   }
 }

@@ -21,7 +21,7 @@ final class Generations {
   record Generation(String manifest, long id, long beganAtMs, long newestMs, List<String> files) {
     static Generation of(String name, BackupManifest manifest) {
       return new Generation(
-          name, manifest.id(), manifest.beganAtMs(), manifest.newestMs(), manifest.files());
+          name, manifest.id(), manifest.beganAtMs(), manifest.endedAtMs(), manifest.files());
     }
 
     Restore.Generation describe() {

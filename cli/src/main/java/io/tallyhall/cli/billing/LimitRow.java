@@ -202,10 +202,10 @@ public record LimitRow(
     return each.stream().mapToLong(Long::parseLong).toArray();
   }
 
-  private static boolean flag(String field, String text) {
+  static boolean flag(String field, String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
-      case "true", "yes", "1" -> true;
-      case "false", "no", "0", "" -> false;
+      case "true", "t", "yes", "y", "1" -> true;
+      case "false", "f", "no", "n", "0", "" -> false;
       default -> throw bad(field, text, "must be true or false");
     };
   }

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.InvalidRequestException;
-import io.tallyhall.api.Labels;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -46,14 +45,13 @@ final class LogJson {
   }
 
   /** A {@code labels} object as text, or nothing. */
-  static Labels labels(String cell) {
+  static Map<String, String> labels(String cell) {
     try {
       JsonNode labels = LimitJson.JSON.readTree(cell.isEmpty() ? "{}" : cell);
       if (labels.isObject() && labels.valueStream().allMatch(JsonNode::isTextual)) {
-        return Labels.of(
-            labels
-                .propertyStream()
-                .collect(Collectors.toMap(Map.Entry::getKey, label -> label.getValue().asText())));
+        return labels
+            .propertyStream()
+            .collect(Collectors.toMap(Map.Entry::getKey, label -> label.getValue().asText()));
       }
     } catch (JsonProcessingException _) {
       // It is refused below.
@@ -90,7 +88,7 @@ final class LogJson {
         fields.put(name, "");
         fields.putAll(amounts(field.getValue()));
       } else if (columns instanceof WorkColumns && WorkColumns.isAnswered(name, names)) {
-        fields.put(name, field.getValue().asText());
+        fields.put(name, field.getValue().asText(""));
       } else if (columns.isRead(name, names)
           && fields.put(name, text(columns, name, field.getValue())) != null) {
         throw new InvalidRequestException("two fields give the " + name);

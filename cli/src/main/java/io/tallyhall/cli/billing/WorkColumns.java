@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WorkColumns implements CsvColumns {
   static final String PER_METER = "amounts.";
+  static final String PER_LABEL = "labels.";
   static final String SHORTFALL = "shortfall";
   static final String LABELS = "labels";
   static final String ANSWERED = "answered";
@@ -35,7 +36,11 @@ final class WorkColumns implements CsvColumns {
     if (name.startsWith(PER_METER)) {
       return name.substring(PER_METER.length());
     }
-    boolean other = !name.isEmpty() && !FIXED.contains(name) && !name.equals("notes");
+    boolean other =
+        !name.isEmpty()
+            && !FIXED.contains(name)
+            && !name.equals("notes")
+            && !name.startsWith(PER_LABEL);
     return other && all.stream().noneMatch(WorkColumns::isPlainlyAmount) ? name : null;
   }
 
@@ -91,6 +96,7 @@ final class WorkColumns implements CsvColumns {
   public boolean isRead(String name, List<String> header) {
     return FIXED.contains(name)
         || name.equals(ANSWERED)
+        || name.startsWith(PER_LABEL)
         || isShortfall(name, header)
         || meterOf(name, header) != null;
   }

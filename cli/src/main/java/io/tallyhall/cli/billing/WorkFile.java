@@ -4,6 +4,7 @@ import static io.tallyhall.cli.billing.LogFile.given;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Rules;
@@ -62,7 +63,7 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
         shortfall(fields, amounts),
         op != Op.RELEASE && isUnanswered(fields),
         partyOf(fields),
-        LogJson.labels(fields.getOrDefault(WorkColumns.LABELS, "")));
+        labels(fields));
   }
 
   static Party partyOf(Map<String, String> fields) {
@@ -71,9 +72,25 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
     return Party.of(subject.isEmpty() ? null : subject, member.isEmpty() ? null : member);
   }
 
-  /** A log may use the name for something else, so only {@code false} has a meaning. */
   private static boolean isUnanswered(Map<String, String> fields) {
-    return fields.getOrDefault(WorkColumns.ANSWERED, "").equalsIgnoreCase("false");
+    String text = fields.getOrDefault(WorkColumns.ANSWERED, "");
+    return WorkColumns.isAnswered(WorkColumns.ANSWERED, fields.keySet())
+        && !text.isEmpty()
+        && !LimitRow.flag(WorkColumns.ANSWERED, text);
+  }
+
+  private static Labels labels(Map<String, String> fields) {
+    Map<String, String> labels =
+        new HashMap<>(LogJson.labels(fields.getOrDefault(WorkColumns.LABELS, "")));
+    fields.forEach(
+        (name, text) -> {
+          if (name.startsWith(WorkColumns.PER_LABEL)
+              && !text.isEmpty()
+              && labels.put(name.substring(WorkColumns.PER_LABEL.length()), text) != null) {
+            throw new InvalidRequestException("two fields give " + LimitRow.quoted(name));
+          }
+        });
+    return Labels.of(labels);
   }
 
   /** An answer leaves out the meters that fitted, so a line that has any shortfall has all. */

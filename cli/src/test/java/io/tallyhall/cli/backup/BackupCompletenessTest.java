@@ -163,7 +163,7 @@ class BackupCompletenessTest extends LoadedCluster {
     backUp(source);
     JsonMapper json = new JsonMapper();
     var old = (ObjectNode) json.readTree(PieceFile.readExisting(folder, "backup").getFirst());
-    old.put("format", 1).remove(List.of("retention_ms", "forgotten_through_ms"));
+    old.put("format", 1).remove(List.of("retention_ms", "forgotten_through_ms", "tokens_age"));
     old.path("records").forEach(file -> ((ObjectNode) file).remove("spans"));
     old.path("parts").forEach(part -> ((ObjectNode) part).remove("reached"));
     PieceFile.write(folder, "backup", json.writeValueAsBytes(old));

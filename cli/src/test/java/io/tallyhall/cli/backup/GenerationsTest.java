@@ -34,6 +34,18 @@ class GenerationsTest {
   }
 
   @Test
+  void aBackupThatReadItsTokensAfterAMistakeIsNotFromBeforeIt() throws IOException {
+    List<Instant> mistakes = new ArrayList<>();
+    source.onCall = (_, _) -> mistakes.add(aMomentLater());
+    backUp(DAYS.toMillis(1));
+    // Its last calls ask each node for the settings.
+    Instant mistake = mistakes.get(mistakes.size() - source.names.size());
+
+    assertThatThrownBy(() -> Restore.check(source, folder, before(mistake), _ -> {}))
+        .hasMessageContaining("no backup in the folder ended before");
+  }
+
+  @Test
   void aBackupOfAMistakeLeavesTheOneBeforeIt() throws IOException {
     backUp(DAYS.toMillis(1));
     Instant mistake = aMomentLater();

@@ -10,6 +10,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.PeriodKind;
@@ -32,6 +33,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** After changes of limits since the backup, a restored cluster must read as the old one did. */
 class RestoreChangesTest extends LoggedCluster {
   RestoreChangesTest() throws IOException {}
+
+  @Test
+  void aRowOfLimitsKeepsWhatItLeavesOutAsAnImportDoes() throws IOException {
+    LimitSpec plain = put(PeriodKind.YEAR, 0).spec();
+    change(new Request.PutLimit("acme", METER, plain.withAlertAt(80), 100, null, 0));
+    rig.backUp(false);
+    var row = new LimitRow("", "acme", METER, 100, plain, false, Omitted.where(_ -> true));
+    var options = new Restore.Options(work, List.of(row), false, Zones.UTC_ONLY);
+
+    assertThat(restore(options.runAt(rig.nowMs())).ask(new Request.ListLimits("acme")))
+        .isEqualTo(source.ask(new Request.ListLimits("acme")));
+  }
 
   @Test
   void workJustAfterALoggedDeleteIsNotBilledToALaterLimit() throws IOException {

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.entry;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Labels;
 import io.tallyhall.ledger.backup.WorkLine;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +53,19 @@ class WorkFileTest {
     assertThat(PLAIN.parse("log", log).getFirst().shortfall()).isEqualTo(Amounts.of("t", 300));
     assertThatThrownBy(() -> PLAIN.parse("log", log.replace("300", "701")))
         .hasMessageContaining("which is all its work");
+  }
+
+  @Test
+  void aDatabasesFlagsAndFlattenedLabelsAreRead() {
+    String log =
+        "op,workspace,key,amounts.t,labels.model,time,answered\ncommit,acme,k,7,large,1801439400,";
+    for (String no : List.of("f", "FALSE", "0", "no")) {
+      WorkLine line = PLAIN.parse("log", log + no).getFirst();
+      assertThat(line.unanswered()).isTrue();
+      assertThat(line.labels()).isEqualTo(Labels.of(Map.of("model", "large")));
+    }
+    assertThat(PLAIN.parse("log", log + "t").getFirst().unanswered()).isFalse();
+    assertThatThrownBy(() -> PLAIN.parse("log", log + "FALSCH")).hasMessageContaining("answered");
   }
 
   @Test

@@ -44,9 +44,15 @@ final class FilledLines {
               ? line.version() > imaged.versionOf(line.name())
               : line.timeMs() > imageMs;
       if (line.request() instanceof Request.PutLimit logged && !logged.omitted().isEmpty()) {
-        // An undated line says all that its limit was in the end.
+        Limit live = since.latest().live(line.name());
+        // An undated line does not say that it replaced a limit, but its period may show it.
+        boolean isAnother =
+            !line.isDated()
+                && live != null
+                && live.spec().period() != logged.spec().period()
+                && !logged.replace();
         Request.PutLimit put =
-            line.isDated() && rule != ChangeRule.FORMAT_6 ? logged : logged.withDefaults();
+            isAnother || rule == ChangeRule.FORMAT_6 ? logged.withDefaults() : logged;
         FilledPut filled =
             isLater
                 ? FilledPut.of(put, since.latest())
