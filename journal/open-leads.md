@@ -58,7 +58,7 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 A seed repeats its run only on the build that found it.
 
 - At 0.6.0, seed 910002607 stalled during clean restarts, since one lane had no agreed time while the others had.
-- [Earlier builds](seeds-of-0.6.md#the-hunt-on-the-last-builds) stalled in seeds 72046911, 72047428, 72049537 and 73004307. Seed 72013327 was never replayed.
+- [Earlier builds](seeds-of-0.6.md#the-hunt-on-the-last-builds) stalled in three more seeds. In 72046911, one of two running nodes would not believe a leap of the clocks, and the other had restarted. In 72049537, a range's voters had an empty disk, an old disk and bit rot, so it seems that nobody could send a snapshot. In 73004307, snapshots queued on a slow link. Seed 72013327 was never replayed.
 - Seeds 66167678, 66176730 and 66177621 were never traced, and in 66166864 a node was ready with no leader or no time. ([story](last-seeds.md))
 - Two seeds with lanes stalled beside a steady delay. ([story](lanes.md))
 - After an outage, a split workspace with credit could not be read for 12 minutes while `status` said `healthy`. A likely cause is fixed, but no run on real nodes has confirmed it. ([story](promise-check-of-0.6.md#the-stall))

@@ -255,6 +255,21 @@ class LineItemsTest {
   }
 
   @Test
+  void aNewReaderIsNotTooOldForARangeWhoseTimeRanAhead() {
+    itemise(1_000, 4);
+    rig.charge(rig.keyIn(3), 5);
+    rig.settle();
+    long nowMs = rig.millis();
+    rig.delivers = _ -> false;
+    rig.skipTo(nowMs + 2 * HOUR_MS);
+    rig.ask(Request.Decide.release(SHOP, rig.keyIn(3)));
+    rig.skipTo(nowMs + 1_000);
+    rig.delivers = _ -> true;
+
+    assertThat(follow()).hasSize(1);
+  }
+
+  @Test
   void historyKeepsItsSpansAndTellsOnlySoManyLabelsApart() {
     itemise(1_000, 1);
     for (int i = 0; i < 260; i++) {

@@ -66,7 +66,7 @@ public final class FeedRead {
       term.node().redispatch(attempt);
       return null;
     } else if (cursor == null) {
-      cursor = new FeedCursor(origin(), ledger.timeMs(), 0, 0, attempt.position(), 0, false);
+      cursor = new FeedCursor(origin(), nowMs(), 0, 0, attempt.position(), 0, false);
     } else if (cursor.origin() != origin()) {
       return OTHER_ORIGIN;
     }
@@ -109,7 +109,7 @@ public final class FeedRead {
   private void scan(FeedCursor cursor) {
     // What expires in a reader's first hour was beyond the retention when it began.
     if (cursor.fromMs() <= keptSinceMs() - RecordStore.MARGIN_MS
-        && term.time().nowMs() - cursor.startedAtMs() >= RecordStore.MARGIN_MS) {
+        && nowMs() - cursor.startedAtMs() >= RecordStore.MARGIN_MS) {
       attempt.reply(
           new Answer.Refused(
               Status.TOO_OLD,
