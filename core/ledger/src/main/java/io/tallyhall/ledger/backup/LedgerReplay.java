@@ -53,6 +53,8 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
           .distinct()
           .forEach(name -> compare(name, best, trials));
     }
+    // The new cluster's zone rules may differ from those by which subjects' rows are counted.
+    budgets.periods().readable().forEach(it -> best.ledger.open(it.limit, it.period.middleMs()));
     return best;
   }
 
