@@ -26,3 +26,5 @@ handshakes kept it from forming within 120 s. Borrowing only while the peers tha
 A range whose majority is cut off with a minority of the cluster now refuses, where it used to decide. Refusing is allowed, and a stamp in the wrong period is
 not. For the same reason two waits that were listed as faults are right, and their tests now demand them: two nodes of four that restart at once
 beside two lost ones, and two of four that restart beside a lost one and a wrong clock.
+
+That price broke a promise, so release 0.7.0 [lets most of a range go on](bugs/largest-zone-takes-the-time-along.md) again.

@@ -21,4 +21,4 @@ while the stall ends when one clock is set. So it stays. `status` says that the 
 
 **Test.** `MajorityClockTest.twoOfFourOutvoteOneBesideADeadOneButNotTwo`.
 
-**Settled in 0.6.0:** [a minority of the clocks has no time](../minority-of-clocks.md).
+**Settled in 0.6.0:** [a minority of the clocks has no time](../minority-of-clocks.md). Release 0.7.0 [lets most of a range go on](largest-zone-takes-the-time-along.md) after all.

@@ -15,4 +15,4 @@
 **Checked** by a model that did not write this. That wait outlasts a `vouch` and the removal of the lost nodes. It ends once an empty node starts in the place of one. It is a choice, as [with one wrong clock of four](four-nodes-one-dead-one-wrong-clock.md): machines that start together can share an error.
 `AgreedTimeTest.theHalfThatIsLeftWaitsForAThirdClockAfterRestartingAtOnce` shows it. No fix was tried.
 
-**Settled in 0.6.0:** [a minority of the clocks has no time](../minority-of-clocks.md).
+**Settled in 0.6.0:** [a minority of the clocks has no time](../minority-of-clocks.md). Release 0.7.0 [lets most of a range go on](largest-zone-takes-the-time-along.md) after all.

@@ -28,4 +28,4 @@ Only refusing in every cut would prevent it, and deciding is promised wherever a
 **Tests.** `LeapingPairTest`, whose seven leaps fail without the fix, and whose `clocksThatRunFastTogetherInACutPutNoStampAhead` shows what is left.
 `AgreedTimeTest`: `twoOfFiveThatLeapALittleWhileCutOffHaveNoTimeUntilTheCutEnds` and `theHalfThatIsLeftGoesOnAfterASharedPauseOfTwoSeconds`.
 
-**Settled in 0.6.0:** [a minority of the clocks has no time](../minority-of-clocks.md).
+**Settled in 0.6.0:** [a minority of the clocks has no time](../minority-of-clocks.md). Release 0.7.0 [lets most of a range go on](largest-zone-takes-the-time-along.md) after all.

@@ -120,8 +120,7 @@ final class MemberServices {
             base.directory,
             base.settings,
             meter,
-            host.memory(),
-            host.room(),
+            host,
             peerLoads);
     addressDiscovery =
         new AddressDiscovery(

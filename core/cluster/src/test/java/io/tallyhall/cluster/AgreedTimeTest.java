@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.replication.Groups;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AgreedTimeTest {
@@ -14,7 +16,7 @@ class AgreedTimeTest {
 
   private static final long YEAR = 365 * 86_400_000L;
 
-  private final TestCluster cluster = TestCluster.ready(3);
+  private TestCluster cluster = TestCluster.ready(3);
 
   @ParameterizedTest
   @ValueSource(longs = {TWO_DAYS, -TWO_DAYS})
@@ -150,9 +152,8 @@ class AgreedTimeTest {
     assertThat(four.running()).allMatch(node -> node.agreedClock().mayStampBy());
   }
 
-  /** Neither has kept a time, and two clocks of four are no majority. */
   @Test
-  void theHalfThatIsLeftWaitsForAThirdClockAfterRestartingAtOnce() {
+  void theHalfThatIsLeftFindsTheTimeAfterRestartingAtOnce() {
     TestCluster four = halfOfFour();
     List<TestNode> left = four.running();
     left.forEach(TestNode::kill);
@@ -160,15 +161,87 @@ class AgreedTimeTest {
     four.run(10_000);
     left.forEach(
         node -> four.admin(node, new AdminRequest.Vouch(node.name), AdminReply.Vouched.class));
-    four.run(60_000);
-    assertThat(left).noneMatch(node -> node.agreedClock().isKnown());
 
-    four.node("n3").wipe();
-    four.node("n3").start();
-    four.await(
-        "an empty node in a lost one's place ends the wait",
-        60_000,
-        () -> left.stream().allMatch(TestNode::isReady));
+    four.await("both are ready", 20_000, () -> left.stream().allMatch(TestNode::isReady));
+    assertThat(left).allMatch(node -> node.agreedClock().mayStampBy());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true", "true, true"})
+  void aHostOrZoneWithMostOfTheNodesHasOneClock(boolean oneHost, boolean oneZone) {
+    crowd(oneHost, oneZone);
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.subList(0, 3).forEach(node -> node.skewMillis = TWO_DAYS);
+
+    cluster.nodes.subList(0, 4).forEach(TestNode::start);
+    assertTrueTimeFor(20_000);
+    cluster.nodes.getLast().start();
+    assertTrueTimeFor(5_000);
+
+    assertEveryNodeKnowsTheTime();
+  }
+
+  @Test
+  void aZoneWithMostOfTheNodesDrawsNoOtherAlongByAStepOrByDrifting() {
+    crowd(false, true);
+    List<TestNode> zone = cluster.nodes.subList(0, 3);
+    zone.forEach(node -> node.skewMillis = 10_000);
+    assertTrueTimeFor(20_000);
+    zone.forEach(node -> node.skewMillis = 0);
+
+    for (int step = 0; step < 400; step++) {
+      zone.forEach(node -> leap(node, 10));
+      cluster.run(100);
+      assertThat(cluster.nodes.subList(3, 5))
+          .allMatch(node -> node.agreedClock().isKnown() && Math.abs(error(node)) < 600);
+    }
+  }
+
+  @Test
+  void twoNodesOfOneHostDoNotOutvoteTheOnlyOtherHost() {
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.node("n3").machine = "other";
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(10_000);
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.subList(0, 2).forEach(node -> node.skewMillis = TWO_DAYS);
+
+    cluster.nodes.forEach(TestNode::start);
+
+    assertTrueTimeFor(30_000);
+  }
+
+  @Test
+  void withoutTheLargestZoneTheRestHaveTheTimeThroughPausesAndRestartsButDropNoRecords() {
+    crowd(false, true);
+    cluster.nodes.subList(0, 3).forEach(TestNode::unplug);
+    List<TestNode> left = cluster.running();
+    for (int step = 0; step < 100; step++) {
+      cluster.run(100);
+      assertThat(left).allMatch(node -> node.agreedClock().mayStampBy());
+    }
+
+    left.forEach(TestNode::kill);
+    left.forEach(TestNode::start);
+    assertTrueTimeFor(18_000);
+    assertThat(left).allMatch(node -> node.agreedClock().mayStampBy());
+
+    left.forEach(node -> leap(node, 5_000));
+    cluster.run(18_000);
+    assertThat(left).allMatch(node -> node.agreedClock().mayStampBy());
+    assertThat(left).noneMatch(node -> node.agreedClock().mayForgetBy());
+  }
+
+  @Test
+  void theDirectoryKeepsItsLeaderWhileNobodyHasTheTime() {
+    decideSomething();
+    cluster.nodes.forEach(node -> node.skewMillis = YEAR);
+    long term = cluster.node("n1").host.view(Groups.DIRECTORY).term();
+
+    cluster.run(20_000);
+
+    assertThat(cluster.nodes).noneMatch(node -> node.agreedClock().isKnown());
+    assertThat(cluster.node("n1").host.view(Groups.DIRECTORY).term()).isEqualTo(term);
   }
 
   @Test
@@ -439,6 +512,17 @@ class AgreedTimeTest {
       assertThat(cluster.running())
           .allMatch(node -> !node.agreedClock().isKnown() || Math.abs(error(node)) < 10);
     }
+  }
+
+  /** Three of five nodes have one replica of each range between them. */
+  private void crowd(boolean oneHost, boolean oneZone) {
+    cluster = new TestCluster().plan(5);
+    for (int i = 0; i < 5; i++) {
+      cluster.nodes.get(i).machine = "host" + (oneHost ? Math.max(i, 2) : i);
+      cluster.nodes.get(i).zone = "zone" + (oneZone ? Math.max(i, 2) : 0);
+    }
+    cluster.startAll().run(60_000);
+    decideSomething();
   }
 
   private static TestCluster halfOfFour() {

@@ -120,8 +120,6 @@ class OutageReportTest {
             .anyMatch(group -> group.voters().stream().filter(up::contains).count() < 2);
 
     List<Long> led = cluster.groups().stream().map(RangeDescriptor::group).toList();
-    // A minority of the nodes has no agreed time.
-    int deciding = 2 * up.size() > size ? led.size() : 0;
     for (TestNode asked : cluster.running()) {
       AdminReply.Health health = health(cluster, asked);
       assertThat(health.stale()).isTrue();
@@ -129,7 +127,7 @@ class OutageReportTest {
       assertThat(health.nodes()).isEqualTo(size);
       assertThat(health.nodesUp()).isEqualTo(cluster.running().size());
       assertThat(health.ranges()).isEqualTo(ranges);
-      assertThat(health.unavailableRanges()).isEqualTo(ranges - deciding).isPositive();
+      assertThat(health.unavailableRanges()).isEqualTo(ranges - led.size()).isPositive();
       assertThat(ranges(cluster, asked).ranges())
           .hasSize(ranges)
           .allMatch(

@@ -77,7 +77,7 @@ public record Membership(
   }
 
   /** Whether these can vouch for a time. A minority of the full group never can. */
-  boolean areWitnesses(LongPredicate nodes) {
+  public boolean areWitnesses(LongPredicate nodes) {
     return isQuorum(nodes)
         && (fullSize == 0
             || voters.stream().filter(nodes::test).count()

@@ -41,6 +41,7 @@ final class Simulation {
   private static final double CLOSED_FILES_CHANCE = 0.25;
   private static final double REFUNDS_CHANCE = 0.35;
   private static final double LULL_CHANCE = 0.4;
+  private static final double CROWDED_HOST_CHANCE = 0.2;
   private static final double SCARCITY_CHANCE = 0.5;
   private static final List<Fault> SCARCITY_FAULTS =
       List.of(Fault.SPLIT, Fault.LOST_RANGE_MESSAGES);
@@ -93,6 +94,14 @@ final class Simulation {
     return this;
   }
 
+  private Simulation withACrowdedHost(SplittableRandom chance) {
+    if (scenario.nodes() > scenario.replicas() && chance.nextDouble() < CROWDED_HOST_CHANCE) {
+      world.reached("nodes share a host");
+      cluster.crowdTheFirstHost();
+    }
+    return this;
+  }
+
   static SeedResult run(
       long seed,
       Set<Fault> allowed,
@@ -105,6 +114,7 @@ final class Simulation {
     try {
       new Simulation(world, allowed, backupShare)
           .withLanes(new SplittableRandom(~seed), laneShare)
+          .withACrowdedHost(new SplittableRandom(Long.reverse(seed)))
           .run();
     } catch (Violation violation) {
       found = violation;

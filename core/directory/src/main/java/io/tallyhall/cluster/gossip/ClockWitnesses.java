@@ -1,5 +1,9 @@
 package io.tallyhall.cluster.gossip;
 
+import static java.util.stream.Collectors.toSet;
+
+import io.tallyhall.cluster.clock.Electorate;
+import io.tallyhall.cluster.clock.Electorate.Place;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
@@ -7,8 +11,10 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.host.ReplicaHost;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,9 +39,16 @@ final class ClockWitnesses {
   private final LocalReplicas replicas;
   private final RouteCache routes;
   private final PeerLoads peerLoads;
+  private final ReplicaHost host;
   private final Set<Long> spares = new TreeSet<>();
 
-  ClockWitnesses(AddressBook book, LocalReplicas replicas, RouteCache routes, PeerLoads peerLoads) {
+  ClockWitnesses(
+      AddressBook book,
+      LocalReplicas replicas,
+      RouteCache routes,
+      PeerLoads peerLoads,
+      ReplicaHost host) {
+    this.host = host;
     this.book = book;
     this.replicas = replicas;
     this.routes = routes;
@@ -55,6 +68,34 @@ final class ClockWitnesses {
       addSpares(lacking + 1, replicas.peers());
     }
     return new Choice(voters, new TreeSet<>(spares));
+  }
+
+  /** This node and those witnesses. */
+  Electorate electorate(Set<Long> witnesses) {
+    Map<Long, Place> places = new HashMap<>();
+    places.put(book.selfId(), new Place(book.self().zone(), book.self().host()));
+    for (long witness : witnesses) {
+      Member member = book.member(witness);
+      places.put(
+          witness,
+          member == null
+              ? new Place("", addressOf(witness))
+              : new Place(member.zone(), member.host()));
+    }
+    return new Electorate(book.selfId(), places, this::witnessARange);
+  }
+
+  /** One lane's vote stands for all of its node's. */
+  private boolean witnessARange(Set<Long> voters) {
+    Set<String> nodes = voters.stream().map(this::addressOf).collect(toSet());
+    Set<Long> members = new HashSet<>(voters);
+    replicas.peers().stream().filter(peer -> nodes.contains(addressOf(peer))).forEach(members::add);
+    return host.anyRangeIsWitnessedBy(members::contains);
+  }
+
+  private String addressOf(long node) {
+    Member member = book.member(node);
+    return member == null ? Long.toString(node) : member.nodeAddress();
   }
 
   private Set<Long> enoughToOutvote(Set<Long> voters) {
@@ -93,7 +134,7 @@ final class ClockWitnesses {
                 || book.members(others).stream().anyMatch(member::isSiblingOf)));
   }
 
-  /** A machine that has had several identities has one clock, and is silent at most once. */
+  /** A node that has had several identities has one vote, and is silent at most once. */
   private Set<Long> onePerAddress(Set<Long> peers) {
     Map<String, Long> lastHeard = new HashMap<>();
     for (long peer : peers) {
@@ -102,7 +143,7 @@ final class ClockWitnesses {
         continue;
       }
       lastHeard.merge(
-          member == null ? Long.toString(peer) : member.nodeAddress(),
+          addressOf(peer),
           peer,
           BinaryOperator.minBy(Comparator.comparingLong(book::silenceMillis)));
     }

@@ -14,6 +14,7 @@ import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Clock;
+import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.replication.local.NodeRoom;
 import io.tallyhall.replication.local.StateMemory;
 import io.tallyhall.storage.Shortage;
@@ -71,8 +72,7 @@ public final class Heartbeats {
       DirectoryClient directory,
       SharedSettingsCache sharedSettings,
       NodeLoadMeter meter,
-      StateMemory memory,
-      NodeRoom room,
+      ReplicaHost host,
       PeerLoads peerLoads) {
     this.clock = clock;
     this.book = book;
@@ -82,10 +82,10 @@ public final class Heartbeats {
     this.directory = directory;
     this.sharedSettings = sharedSettings;
     this.meter = meter;
-    this.memory = memory;
-    this.room = room;
+    this.memory = host.memory();
+    this.room = host.room();
     this.peerLoads = peerLoads;
-    witnesses = new ClockWitnesses(book, replicas, routes, peerLoads);
+    witnesses = new ClockWitnesses(book, replicas, routes, peerLoads, host);
     rpc.serve(
         HEARTBEAT,
         (caller, heartbeat, reply) -> {
@@ -136,7 +136,7 @@ public final class Heartbeats {
     Set<Long> counted = new TreeSet<>(chosen.voters());
     chosen.borrowed().stream().filter(agreedClock::hasVoteOf).forEach(counted::add);
     agreedClock.hearOfMembers(peerLoads.overview().members());
-    agreedClock.tally(counted, counted.size() < 2 && isAnOnlyVoter());
+    agreedClock.tally(witnesses.electorate(counted), counted.size() < 2 && isAnOnlyVoter());
   }
 
   private boolean isAnOnlyVoter() {

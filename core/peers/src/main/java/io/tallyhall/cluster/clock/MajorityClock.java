@@ -6,13 +6,13 @@ import static io.tallyhall.cluster.clock.Vote.agree;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.SequencedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +39,12 @@ public final class MajorityClock implements AgreedClock {
   /** Longer than a vote lives, so two nodes that are wrong in turn never add up to a majority. */
   static final long LEAST_WAIT_MILLIS = 5_000;
 
+  /**
+   * How long most of a range waits for other clocks, after its nodes have started or paused
+   * together. Machines that boot at once may share an error, and a shared leap looks like a pause.
+   */
+  static final long SECOND_OPINION_MILLIS = 15_000;
+
   /** How far the machine's two clocks may move apart before the time is in doubt. */
   private static final long SLIP_MILLIS = 100;
 
@@ -52,7 +58,7 @@ public final class MajorityClock implements AgreedClock {
   private record Step(long offset, long sinceMillis) {}
 
   private final Clock clock;
-  private final Map<Long, Vote> votes = new HashMap<>();
+  private final Map<Long, Vote> votes = new TreeMap<>();
 
   /** By witness, how far its time of day is ahead, which it forgets when it restarts. */
   private final Map<Long, Long> errors = new HashMap<>();
@@ -88,6 +94,7 @@ public final class MajorityClock implements AgreedClock {
   private long couldStampAtMillis = NEVER;
   private long doubtedAtMillis = NEVER;
   private long doubtedByPeerAtMillis = NEVER;
+  private long onlyARangeAgreesSinceMillis = NEVER;
   private @Nullable Step step;
   private boolean refusingJump;
   private boolean ownClockWrong;
@@ -222,22 +229,24 @@ public final class MajorityClock implements AgreedClock {
    *
    * @param standsAlone this node is a cluster by itself, and has only its own clocks to go by
    */
-  public void tally(Set<Long> witnesses, boolean standsAlone) {
+  public void tally(Electorate electorate, boolean standsAlone) {
     long now = checkOwnClocks();
     alone = standsAlone;
     votes.values().removeIf(vote -> !isLately(vote.heardMillis(), now));
-    errors.keySet().retainAll(witnesses);
-    Set<Long> others = alone ? Set.of() : witnesses;
-    List<Vote> cast = new ArrayList<>();
-    cast.add(ownVote(now));
-    others.stream().map(votes::get).filter(Objects::nonNull).forEach(cast::add);
-    // A node that knows of no other yet is no majority.
-    int voters = alone ? 1 : Math.max(2, others.size() + 1);
+    errors.keySet().retainAll(electorate.places().keySet());
+    Electorate voters = alone ? electorate.onlySelf() : electorate;
+    SequencedMap<Long, Vote> cast = new LinkedHashMap<>(votes);
+    cast.keySet().retainAll(voters.places().keySet());
+    cast.putFirst(voters.self(), ownVote(now));
     var ballot = new Ballot(cast, voters, mostMembers);
-    OptionalLong time = decide(ballot, now);
+    OptionalLong unchallenged = unchallengedTime(ballot, now);
+    // A node that knows of no other yet is no majority.
+    OptionalLong time =
+        alone || voters.size() > 1 ? decide(ballot, unchallenged, now) : OptionalLong.empty();
     byMajority = time.isPresent() && ballot.majoritySupports(time.getAsLong());
     witnessMayShareALeap = ballot.twoAreAMinority();
-    if (time.isPresent() && ballot.bearsOut(time.getAsLong(), gapEndedAtMillis)) {
+    if (time.isPresent()
+        && (unchallenged.isPresent() || ballot.bearsOut(time.getAsLong(), gapEndedAtMillis))) {
       gapMillis = 0;
     }
     couldStampAtMillis = gapForbidsStamps() ? couldStampAtMillis : now;
@@ -245,7 +254,19 @@ public final class MajorityClock implements AgreedClock {
     time.ifPresent(agreed -> follow(agreed, now));
   }
 
-  private OptionalLong decide(Ballot ballot, long now) {
+  /** The time of most of a range, once they have waited in vain for better. */
+  private OptionalLong unchallengedTime(Ballot ballot, long now) {
+    boolean wanted = confirmedAtMillis == NEVER && (!kept || jumpLimit.allowsStep(gapMillis));
+    OptionalLong time = wanted ? ballot.timeOfARange() : OptionalLong.empty();
+    if (time.isEmpty()) {
+      onlyARangeAgreesSinceMillis = NEVER;
+    } else if (onlyARangeAgreesSinceMillis == NEVER) {
+      onlyARangeAgreesSinceMillis = now;
+    }
+    return now - onlyARangeAgreesSinceMillis >= SECOND_OPINION_MILLIS ? time : OptionalLong.empty();
+  }
+
+  private OptionalLong decide(Ballot ballot, OptionalLong unchallenged, long now) {
     OptionalLong standing = ballot.keptTime();
     OptionalLong shown = ballot.timeOfDay();
     if (shown.isEmpty()) {
@@ -253,6 +274,9 @@ public final class MajorityClock implements AgreedClock {
       boolean contradicts =
           own.isPresent() && standing.isPresent() && !agree(own.getAsLong(), standing.getAsLong());
       shown = contradicts ? shown : own;
+    }
+    if (shown.isEmpty() && standing.isEmpty()) {
+      shown = unchallenged;
     }
     Step before = step;
     step = null;

@@ -2,7 +2,11 @@ package io.tallyhall.cluster.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.cluster.clock.Electorate.Place;
 import io.tallyhall.platform.Clock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,6 +15,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MajorityClockTest {
   private static final long FELLOW_SLEEPER = 1;
   private static final Set<Long> WITNESSES = Set.of(FELLOW_SLEEPER, 2L, 3L, 4L);
+
+  private static final long SELF = 0;
+
+  /** The voters of each range that is here. */
+  private List<Set<Long>> ranges = List.of(Set.of(SELF, 1L, 2L, 3L, 4L));
 
   private long monotonicMillis;
   private final Clock own =
@@ -61,7 +70,7 @@ class MajorityClockTest {
   void twoOfFiveThatLeapTogetherHaveNoTimeUntilAMajorityAnswers() {
     hearAll();
     monotonicMillis += 10_000;
-    agreed.tally(WITNESSES, false);
+    tally(WITNESSES);
 
     for (int second = 0; second < 20; second++) {
       monotonicMillis += 1_000;
@@ -80,7 +89,7 @@ class MajorityClockTest {
     for (int second = 0; second < 20; second++) {
       monotonicMillis += 1_000;
       agreed.vote(FELLOW_SLEEPER, agreed.reportTo(FELLOW_SLEEPER), monotonicMillis);
-      agreed.tally(Set.of(FELLOW_SLEEPER, 2L, 3L), false);
+      tally(Set.of(FELLOW_SLEEPER, 2L, 3L));
     }
 
     assertThat(agreed.isKnown()).isTrue();
@@ -91,34 +100,77 @@ class MajorityClockTest {
   void twoOfFourOutvoteOneBesideADeadOneButNotTwo() {
     Set<Long> three = Set.of(1L, 2L, 3L);
     three.forEach(witness -> agreed.vote(witness, report(0, true), monotonicMillis));
-    agreed.tally(three, false);
+    tally(three);
     for (int second = 0; second < 10; second++) {
       monotonicMillis += 1_000;
       agreed.vote(1, report(0, true), monotonicMillis);
       agreed.vote(2, report(-2_000, true), monotonicMillis);
-      agreed.tally(three, false);
+      tally(three);
     }
     assertThat(agreed.isKnown()).isTrue();
     assertThat(agreed.errorMillis()).isZero();
 
     agreed.vote(3, report(-2_000, true), monotonicMillis);
-    agreed.tally(three, false);
+    tally(three);
     assertThat(agreed.isKnown()).isFalse();
   }
 
   @Test
-  void twoOfFourThatHaveAllRestartedDoNotOutvoteOneBesideADeadOne() {
+  void twoOfFourThatHaveAllRestartedOutvoteOneBesideADeadOne() {
+    ranges = List.of(Set.of(SELF, 1L, 2L), Set.of(SELF, 2L, 3L));
     for (int second = 0; second < 60; second++) {
       monotonicMillis += 1_000;
       agreed.vote(1, report(0, false), monotonicMillis);
       agreed.vote(2, report(2 * 86_400_000, false), monotonicMillis);
-      agreed.tally(Set.of(1L, 2L, 3L), false);
-    }
-    assertThat(agreed.isKnown()).isFalse();
+      tally(Set.of(1L, 2L, 3L));
 
-    agreed.vote(2, report(0, false), monotonicMillis);
-    agreed.tally(Set.of(1L, 2L, 3L), false);
-    assertThat(agreed.isKnown()).as("once that clock is set").isTrue();
+      assertThat(agreed.mayStampBy()).isEqualTo(second >= 15);
+      assertThat(agreed.mayForgetBy()).isFalse();
+    }
+    assertThat(agreed.errorMillis()).isZero();
+  }
+
+  @Test
+  void mostOfOneRangeGivesItsTimeToNobodyElse() {
+    ranges = List.of(Set.of(SELF, 1L, 2L), Set.of(SELF, 3L, 4L));
+    for (int second = 0; second < 60; second++) {
+      monotonicMillis += 1_000;
+      vote(1, report(9_000, true));
+      vote(2, report(9_000, true));
+
+      assertThat(agreed.isKnown()).isFalse();
+    }
+  }
+
+  @Test
+  void twoRangesWhoseMajoritiesDisagreeAreATie() {
+    ranges = List.of(Set.of(SELF, 1L, 2L), Set.of(SELF, 3L, 4L));
+    hearAll();
+    for (int second = 0; second < 60; second++) {
+      monotonicMillis += 1_000;
+      vote(1, report(0, true));
+      vote(3, report(-9_000, true));
+    }
+    assertThat(agreed.mayStampBy()).isTrue();
+
+    vote(4, report(-9_000, true));
+
+    assertThat(agreed.isKnown()).isFalse();
+  }
+
+  @Test
+  void mostOfARangeNeverBelievesASharedLeapBeyondTheLimit() {
+    ranges = List.of(Set.of(SELF, 1L, 2L));
+    long stamp = own.wallMillis();
+    agreed.limitJumps(new JumpLimit(3_600_000, () -> stamp));
+    hearAll();
+    monotonicMillis += 2 * 3_600_000;
+    for (int second = 0; second < 60; second++) {
+      monotonicMillis += 1_000;
+      vote(1, agreed.reportTo(1));
+
+      assertThat(agreed.isKnown()).isFalse();
+    }
   }
 
   @Test
@@ -141,16 +193,27 @@ class MajorityClockTest {
 
   @Test
   void aJoinerThatKnowsOfOneNodeOrNoneDoesNotBelieveItself() {
-    agreed.tally(Set.of(), false);
+    tally(Set.of());
     assertThat(agreed.isKnown()).isFalse();
     agreed.vote(2, report(-7_200_000, true), monotonicMillis);
-    agreed.tally(Set.of(2L), false);
+    tally(Set.of(2L));
     assertThat(agreed.isKnown()).isFalse();
 
     agreed.vote(3, report(-7_200_000, true), monotonicMillis);
-    agreed.tally(Set.of(2L, 3L), false);
+    tally(Set.of(2L, 3L));
     assertThat(agreed.isKnown()).isTrue();
     assertThat(agreed.errorMillis()).isEqualTo(7_200_000);
+  }
+
+  private void tally(Set<Long> witnesses) {
+    Map<Long, Place> places = new HashMap<>(Map.of(SELF, new Place("zone", "here")));
+    witnesses.forEach(witness -> places.put(witness, new Place("zone", "host" + witness)));
+    agreed.tally(new Electorate(SELF, places, this::areMostOfARange), false);
+  }
+
+  private boolean areMostOfARange(Set<Long> nodes) {
+    return ranges.stream()
+        .anyMatch(range -> 2 * range.stream().filter(nodes::contains).count() > range.size());
   }
 
   private void hearAll() {
@@ -160,7 +223,7 @@ class MajorityClockTest {
 
   private void vote(long witness, ClockReport report) {
     agreed.vote(witness, report, monotonicMillis);
-    agreed.tally(WITNESSES, false);
+    tally(WITNESSES);
   }
 
   private ClockReport report(long aheadMillis, boolean kept) {

@@ -2,6 +2,7 @@ package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.net.Retry;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -84,12 +85,17 @@ public final class LeadershipTransfer {
     }
   }
 
-  /** A node that lacks the time refuses everything, so it hands its groups to followers. */
+  /**
+   * A node that lacks the time refuses everything, so it hands its ranges to followers. The
+   * directory needs no time, and a new leader of it would forget which nodes are down.
+   */
   public void stepAsideUnless(boolean fit) {
     if (fit) {
       fitMillis = site.nowMillis();
     } else if (site.nowMillis() - fitMillis > UNFIT_DELAY_MILLIS) {
-      ledWithASuccessor().forEach(this::toAnyFollower);
+      ledWithASuccessor().stream()
+          .filter(view -> view.group() != Groups.DIRECTORY)
+          .forEach(this::toAnyFollower);
     }
   }
 

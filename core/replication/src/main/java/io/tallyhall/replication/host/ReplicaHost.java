@@ -317,6 +317,12 @@ public final class ReplicaHost {
     return replicas.any(each -> each.group() != Groups.DIRECTORY && each.raft().isInTouch());
   }
 
+  /** Whether those members are enough to vouch for the time of a range that is here. */
+  public boolean anyRangeIsWitnessedBy(LongPredicate members) {
+    return replicas.any(
+        each -> each.group() != Groups.DIRECTORY && each.raft().membership().areWitnesses(members));
+  }
+
   public Arrears arrears() {
     return ArrearsCheck.of(replicas.all());
   }

@@ -4,6 +4,7 @@ import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.cluster.clock.Electorate.Place;
 import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.cluster.membership.Adoption;
 import io.tallyhall.cluster.net.LaneAddress;
@@ -45,6 +46,7 @@ public final class Machine {
   private final MemoryNotes notes = new MemoryNotes();
   private List<Long> latestIdentities = List.of();
   private NodeSettings settings;
+  private Place place;
   private boolean awaitsOrderToFound;
   private MemoryDisk disk;
   private ZoneTable zones;
@@ -72,6 +74,7 @@ public final class Machine {
     this.world = world;
     this.random = world.newRandom();
     this.settings = settings;
+    this.place = new Place(settings.zone(), settings.host());
     this.disk = new MemoryDisk(random.random().split());
     this.usualClockErrorMs = random.between(-30, 30);
     this.zones = ZoneTable.draw(random, true);
@@ -281,8 +284,13 @@ public final class Machine {
   }
 
   public void setClockJump(long millis) {
-    clockJumpMs = millis;
-    moveAtEndMs = 0;
+    for (Machine each : cluster.sharingTheClockOf(this)) {
+      if (millis != 0 && !each.equals(this)) {
+        world.reached("nodes share a wrong clock");
+      }
+      each.clockJumpMs = millis;
+      each.moveAtEndMs = 0;
+    }
   }
 
   /** Moves the time of day once the process ends, or now if it does not know the time. */
@@ -296,10 +304,18 @@ public final class Machine {
 
   /** Puts both clocks ahead. The time of day stays so until it is set. */
   public void leap(long millis) {
-    clockJumpMs += millis;
-    if (process != null) {
-      process.leap(millis * MILLI);
+    for (Machine each : cluster.sharingTheClockOf(this)) {
+      each.clockJumpMs += millis;
+      if (each.process != null) {
+        each.process.leap(millis * MILLI);
+      }
     }
+  }
+
+  /** Takes that one's zone and host, before its first start. */
+  void runBeside(Machine other) {
+    place = other.place;
+    setSeeds(settings.seeds());
   }
 
   /** Takes effect at the next start. */
@@ -330,8 +346,8 @@ public final class Machine {
         settings.http(),
         binary,
         peer,
-        settings.zone(),
-        settings.host(),
+        place.zone(),
+        place.host(),
         seeds,
         settings.founders(),
         settings.foundsUnasked() && !awaitsOrderToFound,

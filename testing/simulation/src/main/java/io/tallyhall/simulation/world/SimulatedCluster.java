@@ -38,6 +38,7 @@ public final class SimulatedCluster {
   private final RangeMessages rangeMessages;
   private final HarmlessVouches vouches;
   private final List<Machine> machines = new ArrayList<>();
+  private final List<Machine> crowd = new ArrayList<>();
   private final Map<String, Machine> byAddress = new TreeMap<>();
   private final Map<List<String>, Machine> detours = new HashMap<>();
   private IntSupplier lanesForAStart = () -> 1;
@@ -111,6 +112,29 @@ public final class SimulatedCluster {
   public void useLanes(IntSupplier cores) {
     lanesForAStart = cores;
     hasLanes = true;
+  }
+
+  /**
+   * Before the founding: leaves one host for each replica, and puts the other nodes on the first.
+   */
+  public void crowdTheFirstHost() {
+    crowd.add(machines.getFirst());
+    crowd.addAll(machines.subList(replicas, founders));
+    crowd.forEach(machine -> machine.runBeside(machines.getFirst()));
+  }
+
+  /** Those whose clocks are set and leap with this one's, itself included. */
+  List<Machine> sharingTheClockOf(Machine machine) {
+    return crowd.contains(machine) ? crowd : List.of(machine);
+  }
+
+  /** One wrong clock must stay one replica's, so a host that gets two stops sharing it. */
+  void keepTheCrowdAMinorityOf(ReplicaView view) {
+    if (crowd.stream().filter(m -> m.isAmong(view.voters()) || m.isAmong(view.learners())).count()
+        > 1) {
+      crowd.getFirst().setClockJump(0);
+      crowd.clear();
+    }
   }
 
   public int lanesForAStart() {

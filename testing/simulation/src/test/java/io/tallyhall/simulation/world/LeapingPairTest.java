@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader and one follower are a majority of their range, but a minority of five nodes. */
 class LeapingPairTest extends ShopOnThreeNodes {
@@ -58,9 +59,14 @@ class LeapingPairTest extends ShopOnThreeNodes {
     assertNoStampWasAhead();
   }
 
-  @Test
-  void besideADeadThirdTheyGoOnThroughPausesInTurnAndShortOnesTogether() {
-    loseTheThirdForGood();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theyGoOnThroughPausesInTurnAndShortOnesTogether(boolean inACut) {
+    if (inACut) {
+      cutOffThePair();
+    } else {
+      loseTheThirdForGood();
+    }
     for (Machine machine : pair) {
       world.runFor(5 * SECOND);
       world.after(2_500 * MILLI, machine.pause());
@@ -77,16 +83,12 @@ class LeapingPairTest extends ShopOnThreeNodes {
   }
 
   @Test
-  void inACutTheyRefuseUntilItEnds() {
-    Runnable heal = cutOffThePair();
-    world.runFor(7 * SECOND);
-    assertNoStampWasAhead();
+  void inACutTheyGoOn() {
+    cutOffThePair();
     leadsMs.clear();
-    world.runFor(20 * SECOND);
-    assertThat(leadsMs).isEmpty();
+    world.runFor(60 * SECOND);
 
-    heal.run();
-    world.runFor(10 * SECOND);
+    assertThat(leadsMs).as("of 1,200 charges").hasSizeGreaterThan(1_190);
     assertNoStampWasAhead();
   }
 
@@ -116,15 +118,36 @@ class LeapingPairTest extends ShopOnThreeNodes {
     assertNoStampWasAhead();
   }
 
-  @Test
-  void clocksThatRunFastTogetherInACutPutNoStampAhead() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneClockThatRunsFastInACutPutsNoStampAhead(int fast) {
     cutOffThePair();
-    for (int i = 0; i < 200; i++) {
-      pair.forEach(machine -> machine.leap(10));
+    for (int i = 0; i < 400; i++) {
+      pair.get(fast).leap(10);
       world.runFor(100 * MILLI);
     }
 
     assertNoStampWasAhead();
+  }
+
+  /** They are most of their range's clocks, and cannot tell this from a plain cut. */
+  @Test
+  void clocksThatRunFastTogetherInACutMisleadNoOtherAndAreOverruledWhenItEnds() {
+    Runnable heal = cutOffThePair();
+    for (int i = 0; i < 400; i++) {
+      if (i == 200) {
+        heal.run();
+      } else if (i == 300) {
+        leadsMs.clear();
+      }
+      pair.forEach(machine -> machine.leap(10));
+      world.runFor(100 * MILLI);
+      assertThat(others())
+          .map(machine -> machine.process().node().agreedMillis())
+          .allMatch(millis -> millis == null || millis < world.epochMillis() + 1_000);
+    }
+
+    assertThat(leadsMs).allMatch(lead -> lead < 1_000);
   }
 
   /** The others still tell the time, but cannot replace it. */
