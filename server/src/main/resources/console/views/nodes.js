@@ -76,6 +76,7 @@ export const nodesView = () => {
       ...(status.expired ?? []).map((/** @type {string} */ node) =>
         note(`${node} takes no new connection: by its clock, its certificate is not valid.`),
       ),
+      ...(status.risks ?? []).map((/** @type {string} */ risk) => note(`Risk: ${risk}.`)),
       ...waits(status),
     );
     // Unhealthy nodes go first, because only the first rows are shown.

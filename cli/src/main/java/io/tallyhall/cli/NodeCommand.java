@@ -1,6 +1,7 @@
 package io.tallyhall.cli;
 
 import io.tallyhall.cluster.net.LaneAddress;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.server.MachineShare;
@@ -138,7 +139,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--zone",
       paramLabel = "NAME",
       description = "Replicas are spread over zones (${DEFAULT-VALUE}).")
-  String zone = "default";
+  String zone = Member.UNNAMED_ZONE;
 
   @Option(
       names = "--host",

@@ -73,6 +73,7 @@ public final class ClusterCommands {
             "full:       %s (%s), which has no room for new keys%n",
             full.path("node").asText(), full.path("lacks").asText());
       }
+      health.path("risks").forEach(risk -> out.printf("risk:       %s%n", risk.asText()));
       out.printf(
           "ranges:     %s (%s unavailable, %s short of replicas, %s moving%s)%n",
           health.path("ranges"),

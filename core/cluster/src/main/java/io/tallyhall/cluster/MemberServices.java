@@ -149,7 +149,9 @@ final class MemberServices {
             base.settings,
             host,
             meter,
-            peerLoads);
+            peerLoads,
+            heartbeats,
+            this::isReady);
     availability = new Availability(base.timers, base.agreedClock, base.replicas, host, reporter);
     readiness =
         new Readiness(

@@ -43,7 +43,7 @@ final class TestNode implements Clock {
 
   final String name;
   String address;
-  String zone = "zone";
+  String zone = Member.UNNAMED_ZONE;
   String machine = "machine";
   BootstrapSettings bootstrap;
   MemoryDisk disk;

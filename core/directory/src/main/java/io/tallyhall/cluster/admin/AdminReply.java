@@ -52,6 +52,7 @@ public sealed interface AdminReply {
    * @param slow up to a hundred nodes that are much slower than their peers
    * @param full up to a hundred nodes that have no room for new keys
    * @param expired up to a hundred nodes whose certificates do not hold
+   * @param risks up to a hundred sentences on why else a node or zone may not go
    */
   record Health(
       String state,
@@ -70,7 +71,8 @@ public sealed interface AdminReply {
       List<Wait> recovering,
       List<SlowNode> slow,
       List<FullNode> full,
-      List<String> expired)
+      List<String> expired,
+      List<String> risks)
       implements AdminReply {
     public Health(
         int nodes,
@@ -85,7 +87,8 @@ public sealed interface AdminReply {
         List<Wait> unavailable,
         List<Wait> recovering,
         List<SlowNode> slow,
-        List<String> expired) {
+        List<String> expired,
+        List<String> risks) {
       this(
           stateOf(
               unavailableRanges == ranges,
@@ -94,7 +97,8 @@ public sealed interface AdminReply {
                   || underReplicated > 0
                   || directoryUnderReplicated
                   || !slow.isEmpty()
-                  || !expired.isEmpty()),
+                  || !expired.isEmpty()
+                  || !risks.isEmpty()),
           directoryLeader == null,
           false,
           nodes,
@@ -110,7 +114,8 @@ public sealed interface AdminReply {
           recovering,
           slow,
           List.of(),
-          expired);
+          expired,
+          risks);
     }
 
     /** With these nodes, and all the ranges that now wait. */
@@ -179,7 +184,8 @@ public sealed interface AdminReply {
           recovering,
           slow,
           full,
-          expired);
+          expired,
+          risks);
     }
 
     private static String stateOf(boolean allWait, boolean someWait, boolean degraded) {

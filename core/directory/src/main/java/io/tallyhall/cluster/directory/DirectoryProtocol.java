@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.TokenTerms;
@@ -68,6 +69,7 @@ public final class DirectoryProtocol {
    * @param expired its certificate does not hold, so nobody can make a new connection to it
    * @param expiredPeers those that it cannot connect to for that reason
    * @param merging a range that it leads is about to absorb another
+   * @param unreached the names of the peers that have long answered none of its heartbeats
    */
   public record Report(
       Member member,
@@ -82,7 +84,9 @@ public final class DirectoryProtocol {
       Arrears arrears,
       boolean expired,
       List<Long> expiredPeers,
-      boolean merging) {
+      boolean merging,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unready,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unreached) {
 
     /** The same, with every stuck replica in {@code stuck}. */
     Report spelledOut() {
@@ -103,7 +107,9 @@ public final class DirectoryProtocol {
           arrears,
           expired,
           expiredPeers,
-          merging);
+          merging,
+          unready,
+          unreached);
     }
   }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The zones and the hosts of a cluster's nodes, each of which may fail as one. */
@@ -20,32 +19,49 @@ public final class FailureDomains {
 
   private final List<Map<Long, String>> levels;
   private final Map<Long, String> names;
+  private final Map<Long, String> zones;
 
   /** The members are those that may keep replicas. */
   public FailureDomains(Collection<Member> members) {
     names = members.stream().collect(toMap(Member::id, Member::name));
-    levels =
-        Stream.<Function<Member, String>>of(Member::zone, Member::host)
-            .map(domain -> members.stream().collect(toMap(Member::id, domain)))
-            .filter(domains -> Set.copyOf(domains.values()).size() >= FEWEST)
-            .toList();
+    zones = members.stream().collect(toMap(Member::id, Member::zone));
+    Map<Long, String> hosts = members.stream().collect(toMap(Member::id, Member::host));
+    levels = Stream.of(zones, hosts).filter(FailureDomains::areEnough).toList();
   }
 
   /** Whether the loss of one zone or host would stop the group, which a better placement avoids. */
   boolean endanger(RangeDescriptor group) {
+    return levels.stream().flatMap(domains -> neededBy(group, domains)).findAny().isPresent();
+  }
+
+  /** A sentence for each named zone that may not go, where no placement could change that. */
+  Stream<String> risksTo(List<RangeDescriptor> groups) {
+    if (areEnough(zones) || zones.values().stream().allMatch(Member.UNNAMED_ZONE::equals)) {
+      return Stream.empty();
+    }
+    return groups.stream()
+        .flatMap(group -> neededBy(group, zones))
+        .filter(zone -> !zone.equals(Member.UNNAMED_ZONE))
+        .distinct()
+        .sorted()
+        .map(
+            "zone %s has most of some ranges' replicas; run nodes in three zones, or name no zones"
+                ::formatted);
+  }
+
+  private static boolean areEnough(Map<Long, String> domains) {
+    return Set.copyOf(domains.values()).size() >= FEWEST;
+  }
+
+  private Stream<String> neededBy(RangeDescriptor group, Map<Long, String> domains) {
     // Two lanes of one node share its vote.
     Collection<Long> nodes =
         group.voters().stream()
             .collect(toMap(id -> names.getOrDefault(id, "gone " + id), id -> id, (one, _) -> one))
             .values();
     int voters = nodes.size();
-    for (Map<Long, String> domains : levels) {
-      List<String> used = nodes.stream().map(domains::get).filter(Objects::nonNull).toList();
-      if (used.stream().anyMatch(one -> 2 * Collections.frequency(used, one) >= voters)
-          && voters >= FEWEST) {
-        return true;
-      }
-    }
-    return false;
+    List<String> used = nodes.stream().map(domains::get).filter(Objects::nonNull).toList();
+    return used.stream()
+        .filter(one -> voters >= FEWEST && 2 * Collections.frequency(used, one) >= voters);
   }
 }

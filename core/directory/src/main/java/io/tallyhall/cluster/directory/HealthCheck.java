@@ -97,7 +97,8 @@ public final class HealthCheck {
         waits,
         recovering,
         reports.slow(),
-        reports.expiredNames());
+        reports.expiredNames(),
+        Stream.concat(domains.risksTo(groups), reports.risks()).limit(MAX_WAITS).toList());
   }
 
   /** Two lanes share their node's vote while one replaces the other, so the rest are a majority. */

@@ -47,6 +47,7 @@ public final class NodeReports {
 
   private final Map<Long, List<Long>> behindByGroup = new TreeMap<>();
   private final Map<Long, Long> stalledLeaders = new TreeMap<>();
+  private final NodeRisks risks = new NodeRisks();
   private int merging;
 
   public NodeReports(LongFunction<String> names) {
@@ -60,6 +61,7 @@ public final class NodeReports {
     if (report == null) {
       return;
     }
+    risks.note(report);
     merging += report.merging() ? 1 : 0;
     rangesLedByReporter.put(node, report.load().leaders());
     report.led().forEach(range -> namedAsLed.add(range.group()));
@@ -224,6 +226,10 @@ public final class NodeReports {
   /** The one that says it can commit nothing there. */
   @Nullable Long stalledLeader(long group) {
     return stalledLeaders.get(group);
+  }
+
+  Stream<String> risks() {
+    return risks.sentences();
   }
 
   int merging() {

@@ -60,6 +60,7 @@ public final class Heartbeats {
   private final NodeRoom room;
   private final PeerLoads peerLoads;
   private final ClockWitnesses witnesses;
+  private final DeadLinks deadLinks;
   private @Nullable Shortage toldShortage;
 
   public Heartbeats(
@@ -86,6 +87,7 @@ public final class Heartbeats {
     this.room = host.room();
     this.peerLoads = peerLoads;
     witnesses = new ClockWitnesses(book, replicas, routes, peerLoads, host);
+    deadLinks = new DeadLinks(clock, book);
     rpc.serve(
         HEARTBEAT,
         (caller, heartbeat, reply) -> {
@@ -103,6 +105,11 @@ public final class Heartbeats {
     }
   }
 
+  /** The names of the peers that have long answered none. */
+  List<String> unreached() {
+    return deadLinks.names();
+  }
+
   public void sendAll() {
     ClockWitnesses.Choice chosen = witnesses.choose();
     tally(chosen);
@@ -113,6 +120,7 @@ public final class Heartbeats {
       // swamp it.
       return;
     }
+    deadLinks.asked(chosen.voters());
     long asked = clock.monotonicMillis();
     for (long witness :
         Stream.concat(chosen.voters().stream(), chosen.borrowed().stream()).toList()) {
@@ -123,6 +131,7 @@ public final class Heartbeats {
           TIMEOUT_MILLIS,
           heartbeat -> {
             if (heartbeat != null) {
+              deadLinks.answered(witness);
               hear(witness, heartbeat);
               if (agreedClock.vote(witness, heartbeat.clocks(), asked)) {
                 tally(witnesses.choose());

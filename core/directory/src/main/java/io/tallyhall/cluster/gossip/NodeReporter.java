@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,8 @@ public final class NodeReporter {
   private final ReplicaHost host;
   private final NodeLoadMeter meter;
   private final PeerLoads peerLoads;
+  private final Heartbeats heartbeats;
+  private final BooleanSupplier isReady;
   private @Nullable ReportReply latest;
   private long sentMillis;
   private long soughtMillis = Long.MIN_VALUE;
@@ -78,6 +81,7 @@ public final class NodeReporter {
   private boolean answered;
   private boolean isWell;
   private boolean reportedTrouble;
+  private boolean reportedUnready;
   private long reports;
   private int namedUpTo;
 
@@ -94,7 +98,9 @@ public final class NodeReporter {
       SharedSettingsCache sharedSettings,
       ReplicaHost host,
       NodeLoadMeter meter,
-      PeerLoads peerLoads) {
+      PeerLoads peerLoads,
+      Heartbeats heartbeats,
+      BooleanSupplier isReady) {
     this.timers = timers;
     this.random = random;
     this.book = book;
@@ -108,6 +114,8 @@ public final class NodeReporter {
     this.host = host;
     this.meter = meter;
     this.peerLoads = peerLoads;
+    this.heartbeats = heartbeats;
+    this.isReady = isReady;
     this.sentMillis = timers.nowMillis();
     rpc.serve(
         REPORT_NOW,
@@ -165,7 +173,10 @@ public final class NodeReporter {
   public void tick() {
     boolean wasWell = isWell;
     isWell = agreedClock.isKnown() && replicas.waiting().isEmpty();
-    boolean hasRecovered = reportedTrouble && isWell && replicas.hasRanges();
+    boolean hasRecovered =
+        (reportedTrouble || (reportedUnready && isReady.getAsBoolean()))
+            && isWell
+            && replicas.hasRanges();
     boolean isDue = hasRecovered || timers.nowMillis() - sentMillis >= pauseMillis;
     // A far node that waited for each reply would be overdue in between.
     boolean awaitsReply =
@@ -174,6 +185,7 @@ public final class NodeReporter {
     if (isDue && !awaitsReply && (isWell || !wasWell)) {
       reporting = true;
       reportedTrouble = !isWell;
+      reportedUnready = !isReady.getAsBoolean();
       sentMillis = timers.nowMillis();
       directory.call(
           DirectoryProtocol.REPORT, report(rangesToName(), STUCK_IN_FULL), this::receive);
@@ -239,7 +251,9 @@ public final class NodeReporter {
         host.arrears(),
         meter.isExpired(),
         book.seenExpired(),
-        meter.isMerging());
+        meter.isMerging(),
+        !isReady.getAsBoolean(),
+        heartbeats.unreached());
   }
 
   private void receive(@Nullable ReportReply reply) {

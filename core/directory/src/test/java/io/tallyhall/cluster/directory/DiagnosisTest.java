@@ -335,7 +335,9 @@ class DiagnosisTest {
             arrears,
             false,
             List.of(),
-            false));
+            false,
+            false,
+            List.of()));
   }
 
   private void missing(long node, long silent, List<RangeLoad> led) {
@@ -354,7 +356,9 @@ class DiagnosisTest {
             NO_ARREARS,
             false,
             List.of(),
-            false));
+            false,
+            false,
+            List.of()));
   }
 
   private HealthCheck check() {
@@ -406,7 +410,9 @@ class DiagnosisTest {
         NO_ARREARS,
         false,
         List.of(),
-        false);
+        false,
+        false,
+        List.of());
   }
 
   private Health health(List<Long> voters, List<Long> learners) {

@@ -266,6 +266,7 @@ public final class SurveyedListings {
         List.copyOf(waits.values()),
         near.recovering(),
         near.slow(),
-        near.expired());
+        near.expired(),
+        near.risks());
   }
 }

@@ -23,6 +23,9 @@ public record Member(
     int format,
     long retentionMs,
     int lanes) {
+  /** The zone of a node that was given none. */
+  public static final String UNNAMED_ZONE = "default";
+
   /** What a move adds to the revision, so that other changes elsewhere never catch up with it. */
   public static final long REVISIONS_PER_MOVE = 1 << 16;
 

@@ -38,6 +38,7 @@ public final class StatusCheck {
 
   private enum Kind {
     NODE_DOWN,
+    NODE_UNREADY,
     REPLICA_BEHIND,
     KEYS_MISSING,
     NO_DECISIONS,
@@ -161,6 +162,8 @@ public final class StatusCheck {
       } else if (process.nodes().stream().allMatch(lane -> lane.agreedMillis() == null)) {
         note(new Trouble(Kind.READY_IN_VAIN, 0, process.id(), -1), 0, before);
       }
+    } else if (members.containsKey(machine)) {
+      note(new Trouble(Kind.NODE_UNREADY, 0, members.get(machine), 0), 0, before);
     }
   }
 
