@@ -14,11 +14,11 @@ import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Chooses the nodes whose clocks this one compares with its own. These are its peers. Where they
@@ -72,28 +72,27 @@ final class ClockWitnesses {
 
   /** This node and those witnesses. */
   Electorate electorate(Set<Long> witnesses) {
-    Map<Long, Place> places = new HashMap<>();
-    places.put(book.selfId(), new Place(book.self().zone(), book.self().host()));
+    Map<String, Place> places = new HashMap<>();
     for (long witness : witnesses) {
       Member member = book.member(witness);
+      String node = addressOf(witness);
       places.put(
-          witness,
-          member == null
-              ? new Place("", addressOf(witness))
-              : new Place(member.zone(), member.host()));
+          node, member == null ? new Place("", node) : new Place(member.zone(), member.host()));
     }
-    return new Electorate(book.selfId(), places, this::witnessARange);
+    Member self = book.self();
+    places.put(self.nodeAddress(), new Place(self.zone(), self.host()));
+    return new Electorate(self.nodeAddress(), places, this::witnessARange);
   }
 
-  /** One lane's vote stands for all of its node's. */
-  private boolean witnessARange(Set<Long> voters) {
-    Set<String> nodes = voters.stream().map(this::addressOf).collect(toSet());
-    Set<Long> members = new HashSet<>(voters);
-    replicas.peers().stream().filter(peer -> nodes.contains(addressOf(peer))).forEach(members::add);
+  private boolean witnessARange(Set<String> nodes) {
+    Set<Long> members =
+        Stream.concat(Stream.of(book.selfId()), replicas.peers().stream())
+            .filter(member -> nodes.contains(addressOf(member)))
+            .collect(toSet());
     return host.anyRangeIsWitnessedBy(members::contains);
   }
 
-  private String addressOf(long node) {
+  String addressOf(long node) {
     Member member = book.member(node);
     return member == null ? Long.toString(node) : member.nodeAddress();
   }

@@ -133,7 +133,7 @@ public final class Heartbeats {
             if (heartbeat != null) {
               deadLinks.answered(witness);
               hear(witness, heartbeat);
-              if (agreedClock.vote(witness, heartbeat.clocks(), asked)) {
+              if (agreedClock.vote(witnesses.addressOf(witness), heartbeat.clocks(), asked)) {
                 tally(witnesses.choose());
               }
             }
@@ -143,7 +143,9 @@ public final class Heartbeats {
 
   private void tally(ClockWitnesses.Choice chosen) {
     Set<Long> counted = new TreeSet<>(chosen.voters());
-    chosen.borrowed().stream().filter(agreedClock::hasVoteOf).forEach(counted::add);
+    chosen.borrowed().stream()
+        .filter(spare -> agreedClock.hasVoteOf(witnesses.addressOf(spare)))
+        .forEach(counted::add);
     agreedClock.hearOfMembers(peerLoads.overview().members());
     agreedClock.tally(witnesses.electorate(counted), counted.size() < 2 && isAnOnlyVoter());
   }
@@ -162,7 +164,7 @@ public final class Heartbeats {
             .map(range -> meter.loadOf(range, false))
             .toList();
     return new Heartbeat(
-        agreedClock.reportTo(receiver),
+        agreedClock.reportTo(witnesses.addressOf(receiver)),
         agreedClock.latestStampMillis(),
         meter.expected(),
         memory.use(),
@@ -181,7 +183,7 @@ public final class Heartbeats {
     room.hear(from, heartbeat.shortage(), heartbeat.rations());
     meter.hear(heartbeat.led());
     agreedClock.hearStamp(heartbeat.latestStampMillis());
-    agreedClock.hear(from, heartbeat.clocks());
+    agreedClock.hear(witnesses.addressOf(from), heartbeat.clocks());
     sharedSettings.hear(heartbeat.settingsVersion(), from);
   }
 }

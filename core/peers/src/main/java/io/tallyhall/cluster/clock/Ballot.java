@@ -22,7 +22,7 @@ final class Ballot {
   /** This near the median, the machine's own clock is better than a noisy sample. */
   private static final long OWN_CLOCK_MILLIS = 50;
 
-  private final SequencedMap<Long, Vote> votes;
+  private final SequencedMap<String, Vote> votes;
   private final Vote own;
   private final Electorate voters;
   private final int members;
@@ -31,7 +31,7 @@ final class Ballot {
    * @param votes this node's, and then those of the witnesses that have answered lately
    * @param members how many nodes the cluster has, as far as this one knows
    */
-  Ballot(SequencedMap<Long, Vote> votes, Electorate voters, int members) {
+  Ballot(SequencedMap<String, Vote> votes, Electorate voters, int members) {
     this.votes = votes;
     this.own = votes.firstEntry().getValue();
     this.voters = voters;
@@ -81,7 +81,7 @@ final class Ballot {
 
   /** Half of the voters include a right clock if the wrong ones are a minority. Fewer may not. */
   private boolean halfSuffice(long time) {
-    Set<Long> support = who(vote -> vote.supports(time));
+    Set<String> support = who(vote -> vote.supports(time));
     return includeARightClock(support)
         && 2 * support.size() > votes.size()
         && isWatched(time, MajorityClock.LATELY_MILLIS);
@@ -92,8 +92,8 @@ final class Ballot {
    * majority too, they do not, and the side with more machines is the better guess.
    */
   private boolean aRangeConfirms(long time) {
-    Set<Long> support = who(vote -> vote.supports(time));
-    Set<Long> against = who(vote -> !vote.supports(time));
+    Set<String> support = who(vote -> vote.supports(time));
+    Set<String> against = who(vote -> !vote.supports(time));
     boolean oneMachineAgainstAnother =
         voters.machines(support) == 1 && voters.machines(votes.keySet()) > 1;
     return any(vote -> vote.wallShows(time))
@@ -103,7 +103,7 @@ final class Ballot {
         && (voters.machines(support) > voters.machines(against) || !witnessARange(against));
   }
 
-  private boolean witnessARange(Set<Long> nodes) {
+  private boolean witnessARange(Set<String> nodes) {
     return nodes.size() > 1 && voters.witnessARange().test(nodes);
   }
 
@@ -148,7 +148,7 @@ final class Ballot {
         : steps.stream().max(Comparator.comparingLong(Math::abs)).orElse(0L);
   }
 
-  private boolean includeARightClock(Set<Long> nodes) {
+  private boolean includeARightClock(Set<String> nodes) {
     return voters.isMajority(nodes)
         || (voters.isHalfOrMore(nodes) && nodes.size() > (twoAreAMinority() ? 2 : 1));
   }
@@ -165,7 +165,7 @@ final class Ballot {
     return votes.values().stream().anyMatch(test);
   }
 
-  private Set<Long> who(Predicate<Vote> test) {
+  private Set<String> who(Predicate<Vote> test) {
     return votes.entrySet().stream()
         .filter(each -> test.test(each.getValue()))
         .map(Map.Entry::getKey)

@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * node that alone has slept, leapt or drifted follows the others at once. A step of most clocks
  * must last, and lie within the {@link JumpLimit}.
  *
+ * <p>A node goes by its address here, which all its lanes and identities share, as they do its
+ * clock.
+ *
  * <p>A pause that stops both clocks shows only when a peer's message seems to come from the future.
  * Until then the followers of this node's ranges refuse what it stamps.
  */
@@ -58,10 +61,10 @@ public final class MajorityClock implements AgreedClock {
   private record Step(long offset, long sinceMillis) {}
 
   private final Clock clock;
-  private final Map<Long, Vote> votes = new TreeMap<>();
+  private final Map<String, Vote> votes = new TreeMap<>();
 
   /** By witness, how far its time of day is ahead, which it forgets when it restarts. */
-  private final Map<Long, Long> errors = new HashMap<>();
+  private final Map<String, Long> errors = new HashMap<>();
 
   private JumpLimit jumpLimit = JumpLimit.NONE;
   private Runnable doubted = () -> {};
@@ -175,14 +178,14 @@ public final class MajorityClock implements AgreedClock {
     return kept ? clock.wallMillis() - millis() : 0;
   }
 
-  public ClockReport reportTo(long node) {
+  public ClockReport reportTo(String node) {
     checkOwnClocks();
     return new ClockReport(
         clock.wallMillis(), carriedMillis(), kept && !unchecked, gapMillis, errors.get(node));
   }
 
   /** Takes any report, of any age. Only this node's having slept makes one come from the future. */
-  public void hear(long node, ClockReport report) {
+  public void hear(String node, ClockReport report) {
     long now = checkOwnClocks();
     if (report.yourErrorMillis() != null) {
       errorBeforeRestart = report.yourErrorMillis();
@@ -203,7 +206,7 @@ public final class MajorityClock implements AgreedClock {
    *
    * @return whether a {@link #tally} now might have another result than the last
    */
-  public boolean vote(long node, ClockReport report, long askedMillis) {
+  public boolean vote(String node, ClockReport report, long askedMillis) {
     long now = checkOwnClocks();
     Vote last = votes.get(node);
     if (now - askedMillis > MAX_ROUND_TRIP_MILLIS
@@ -219,7 +222,7 @@ public final class MajorityClock implements AgreedClock {
     return !isKnown() || gapMillis != 0 || !vote.carries(offset) || !vote.wallShows(offset);
   }
 
-  public boolean hasVoteOf(long node) {
+  public boolean hasVoteOf(String node) {
     Vote vote = votes.get(node);
     return vote != null && isLately(vote.heardMillis(), clock.monotonicMillis());
   }
@@ -235,7 +238,7 @@ public final class MajorityClock implements AgreedClock {
     votes.values().removeIf(vote -> !isLately(vote.heardMillis(), now));
     errors.keySet().retainAll(electorate.places().keySet());
     Electorate voters = alone ? electorate.onlySelf() : electorate;
-    SequencedMap<Long, Vote> cast = new LinkedHashMap<>(votes);
+    SequencedMap<String, Vote> cast = new LinkedHashMap<>(votes);
     cast.keySet().retainAll(voters.places().keySet());
     cast.putFirst(voters.self(), ownVote(now));
     var ballot = new Ballot(cast, voters, mostMembers);

@@ -13,13 +13,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MajorityClockTest {
-  private static final long FELLOW_SLEEPER = 1;
-  private static final Set<Long> WITNESSES = Set.of(FELLOW_SLEEPER, 2L, 3L, 4L);
+  private static final String FELLOW_SLEEPER = "n1";
+  private static final Set<String> WITNESSES = Set.of(FELLOW_SLEEPER, "n2", "n3", "n4");
 
-  private static final long SELF = 0;
+  private static final String SELF = "n0";
 
   /** The voters of each range that is here. */
-  private List<Set<Long>> ranges = List.of(Set.of(SELF, 1L, 2L, 3L, 4L));
+  private List<Set<String>> ranges = List.of(Set.of(SELF, "n1", "n2", "n3", "n4"));
 
   private long monotonicMillis;
   private final Clock own =
@@ -41,11 +41,11 @@ class MajorityClockTest {
   void aSuspendedNodeCatchesUpThoughAFellowSleeperAlwaysAnswersFirst(boolean fellowTrustsItself) {
     hearAll();
 
-    agreed.hear(2, report(9_000, true));
+    agreed.hear("n2", report(9_000, true));
     monotonicMillis++;
     vote(FELLOW_SLEEPER, report(0, fellowTrustsItself));
     assertThat(agreed.isKnown()).as("on the other sleeper's word").isFalse();
-    for (long awake = 2; awake <= 4; awake++) {
+    for (String awake : List.of("n2", "n3", "n4")) {
       vote(awake, report(9_000, true));
     }
 
@@ -60,9 +60,9 @@ class MajorityClockTest {
     vote(FELLOW_SLEEPER, report(0, true));
     assertThat(agreed.isKnown()).isFalse();
 
-    vote(2, report(-9_000, true));
+    vote("n2", report(-9_000, true));
     assertThat(agreed.isKnown()).isFalse();
-    vote(3, report(0, true));
+    vote("n3", report(0, true));
     assertThat(agreed.isKnown()).isTrue();
   }
 
@@ -89,7 +89,7 @@ class MajorityClockTest {
     for (int second = 0; second < 20; second++) {
       monotonicMillis += 1_000;
       agreed.vote(FELLOW_SLEEPER, agreed.reportTo(FELLOW_SLEEPER), monotonicMillis);
-      tally(Set.of(FELLOW_SLEEPER, 2L, 3L));
+      tally(Set.of(FELLOW_SLEEPER, "n2", "n3"));
     }
 
     assertThat(agreed.isKnown()).isTrue();
@@ -98,31 +98,31 @@ class MajorityClockTest {
 
   @Test
   void twoOfFourOutvoteOneBesideADeadOneButNotTwo() {
-    Set<Long> three = Set.of(1L, 2L, 3L);
+    Set<String> three = Set.of("n1", "n2", "n3");
     three.forEach(witness -> agreed.vote(witness, report(0, true), monotonicMillis));
     tally(three);
     for (int second = 0; second < 10; second++) {
       monotonicMillis += 1_000;
-      agreed.vote(1, report(0, true), monotonicMillis);
-      agreed.vote(2, report(-2_000, true), monotonicMillis);
+      agreed.vote("n1", report(0, true), monotonicMillis);
+      agreed.vote("n2", report(-2_000, true), monotonicMillis);
       tally(three);
     }
     assertThat(agreed.isKnown()).isTrue();
     assertThat(agreed.errorMillis()).isZero();
 
-    agreed.vote(3, report(-2_000, true), monotonicMillis);
+    agreed.vote("n3", report(-2_000, true), monotonicMillis);
     tally(three);
     assertThat(agreed.isKnown()).isFalse();
   }
 
   @Test
   void twoOfFourThatHaveAllRestartedOutvoteOneBesideADeadOne() {
-    ranges = List.of(Set.of(SELF, 1L, 2L), Set.of(SELF, 2L, 3L));
+    ranges = List.of(Set.of(SELF, "n1", "n2"), Set.of(SELF, "n2", "n3"));
     for (int second = 0; second < 60; second++) {
       monotonicMillis += 1_000;
-      agreed.vote(1, report(0, false), monotonicMillis);
-      agreed.vote(2, report(2 * 86_400_000, false), monotonicMillis);
-      tally(Set.of(1L, 2L, 3L));
+      agreed.vote("n1", report(0, false), monotonicMillis);
+      agreed.vote("n2", report(2 * 86_400_000, false), monotonicMillis);
+      tally(Set.of("n1", "n2", "n3"));
 
       assertThat(agreed.mayStampBy()).isEqualTo(second >= 15);
       assertThat(agreed.mayForgetBy()).isFalse();
@@ -132,11 +132,11 @@ class MajorityClockTest {
 
   @Test
   void mostOfOneRangeGivesItsTimeToNobodyElse() {
-    ranges = List.of(Set.of(SELF, 1L, 2L), Set.of(SELF, 3L, 4L));
+    ranges = List.of(Set.of(SELF, "n1", "n2"), Set.of(SELF, "n3", "n4"));
     for (int second = 0; second < 60; second++) {
       monotonicMillis += 1_000;
-      vote(1, report(9_000, true));
-      vote(2, report(9_000, true));
+      vote("n1", report(9_000, true));
+      vote("n2", report(9_000, true));
 
       assertThat(agreed.isKnown()).isFalse();
     }
@@ -144,30 +144,30 @@ class MajorityClockTest {
 
   @Test
   void twoRangesWhoseMajoritiesDisagreeAreATie() {
-    ranges = List.of(Set.of(SELF, 1L, 2L), Set.of(SELF, 3L, 4L));
+    ranges = List.of(Set.of(SELF, "n1", "n2"), Set.of(SELF, "n3", "n4"));
     hearAll();
     for (int second = 0; second < 60; second++) {
       monotonicMillis += 1_000;
-      vote(1, report(0, true));
-      vote(3, report(-9_000, true));
+      vote("n1", report(0, true));
+      vote("n3", report(-9_000, true));
     }
     assertThat(agreed.mayStampBy()).isTrue();
 
-    vote(4, report(-9_000, true));
+    vote("n4", report(-9_000, true));
 
     assertThat(agreed.isKnown()).isFalse();
   }
 
   @Test
   void mostOfARangeNeverBelievesASharedLeapBeyondTheLimit() {
-    ranges = List.of(Set.of(SELF, 1L, 2L));
+    ranges = List.of(Set.of(SELF, "n1", "n2"));
     long stamp = own.wallMillis();
     agreed.limitJumps(new JumpLimit(3_600_000, () -> stamp));
     hearAll();
     monotonicMillis += 2 * 3_600_000;
     for (int second = 0; second < 60; second++) {
       monotonicMillis += 1_000;
-      vote(1, agreed.reportTo(1));
+      vote("n1", agreed.reportTo("n1"));
 
       assertThat(agreed.isKnown()).isFalse();
     }
@@ -195,23 +195,23 @@ class MajorityClockTest {
   void aJoinerThatKnowsOfOneNodeOrNoneDoesNotBelieveItself() {
     tally(Set.of());
     assertThat(agreed.isKnown()).isFalse();
-    agreed.vote(2, report(-7_200_000, true), monotonicMillis);
-    tally(Set.of(2L));
+    agreed.vote("n2", report(-7_200_000, true), monotonicMillis);
+    tally(Set.of("n2"));
     assertThat(agreed.isKnown()).isFalse();
 
-    agreed.vote(3, report(-7_200_000, true), monotonicMillis);
-    tally(Set.of(2L, 3L));
+    agreed.vote("n3", report(-7_200_000, true), monotonicMillis);
+    tally(Set.of("n2", "n3"));
     assertThat(agreed.isKnown()).isTrue();
     assertThat(agreed.errorMillis()).isEqualTo(7_200_000);
   }
 
-  private void tally(Set<Long> witnesses) {
-    Map<Long, Place> places = new HashMap<>(Map.of(SELF, new Place("zone", "here")));
+  private void tally(Set<String> witnesses) {
+    Map<String, Place> places = new HashMap<>(Map.of(SELF, new Place("zone", "here")));
     witnesses.forEach(witness -> places.put(witness, new Place("zone", "host" + witness)));
     agreed.tally(new Electorate(SELF, places, this::areMostOfARange), false);
   }
 
-  private boolean areMostOfARange(Set<Long> nodes) {
+  private boolean areMostOfARange(Set<String> nodes) {
     return ranges.stream()
         .anyMatch(range -> 2 * range.stream().filter(nodes::contains).count() > range.size());
   }
@@ -221,7 +221,7 @@ class MajorityClockTest {
     assertThat(agreed.isKnown()).isTrue();
   }
 
-  private void vote(long witness, ClockReport report) {
+  private void vote(String witness, ClockReport report) {
     agreed.vote(witness, report, monotonicMillis);
     tally(WITNESSES);
   }

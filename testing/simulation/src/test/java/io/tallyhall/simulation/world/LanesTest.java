@@ -20,6 +20,7 @@ import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -231,5 +232,23 @@ class LanesTest extends NodesWithLanes {
 
   private static Set<Long> groupsOf(Machine machine) {
     return machine.replicas().stream().map(ReplicaView::group).collect(Collectors.toSet());
+  }
+
+  /** A peer asks only one lane of a node for its clock. */
+  @Test
+  void everyLaneIsToldHowWrongItsClockWasBeforeARestartBesideADeadNode() {
+    lanesOfFounders = List.of(1, 1, 4);
+    start(3);
+    world.runFor(60 * SECOND);
+    machine(2).setClockJump(Duration.ofDays(2).toMillis());
+    world.runFor(5 * SECOND);
+    machine(1).kill();
+
+    restart(machine(2));
+
+    assertThat(machine(2).process().nodes())
+        .hasSize(4)
+        .allMatch(lane -> lane.agreedMillis() != null);
+    assertKeysAreKnown();
   }
 }

@@ -35,6 +35,10 @@ abstract class NodesWithLanes {
   SimulatedCluster cluster;
   SimulatedCaller caller;
   int lanes = 2;
+
+  /** Unless empty, each founder has its own number. */
+  List<Integer> lanesOfFounders = List.of();
+
   StorageSettings storage = StorageSettings.TINY;
 
   void start(int nodes) {
@@ -52,7 +56,10 @@ abstract class NodesWithLanes {
                     UnaryOperator.identity(),
                     listener));
     cluster.useLanes(() -> lanes);
-    cluster.machines().forEach(Machine::start);
+    for (int i = 0; i < nodes; i++) {
+      lanes = lanesOfFounders.isEmpty() ? lanes : lanesOfFounders.get(i);
+      machine(i).start();
+    }
     assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
     caller = new SimulatedCaller(world, cluster, new History());
     for (int i = 0; i < WORKSPACES; i++) {
