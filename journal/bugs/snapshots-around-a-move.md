@@ -9,4 +9,7 @@ the old membership. The later one had other commits in that range, so it became 
 
 **Done.** The manual now says to stop the nodes first, or to use a backup.
 
-**Not done.** Keeping the rivalry to that one range would let the others go on, but a node's ranges share their key records, which is why it covers the node. `status` should not be `healthy` beside a replica that waits in a group whose descriptor does not name its node. That is open.
+**Not done.** Keeping the rivalry to that one range would let the others go on, but a node's ranges share their key records, which is why it covers the node.
+
+**Since 0.7.0** `status` [names the node that is not ready](healthy-beside-unready-nodes.md). No safe rule was found that ends the wait unaided. Until the later folder starts, the three earlier ones have exactly the bytes of a power cut before the move, so they must go on.
+From then on each side has commits that the other lacks. Making the later node ready would throw away the only copy of some acknowledged decisions, which only an operator may choose.
