@@ -81,7 +81,6 @@ public final class NodeReporter {
   private boolean answered;
   private boolean isWell;
   private boolean reportedTrouble;
-  private boolean reportedUnready;
   private long reports;
   private int namedUpTo;
 
@@ -173,10 +172,7 @@ public final class NodeReporter {
   public void tick() {
     boolean wasWell = isWell;
     isWell = agreedClock.isKnown() && replicas.waiting().isEmpty();
-    boolean hasRecovered =
-        (reportedTrouble || (reportedUnready && isReady.getAsBoolean()))
-            && isWell
-            && replicas.hasRanges();
+    boolean hasRecovered = reportedTrouble && isWell && replicas.hasRanges();
     boolean isDue = hasRecovered || timers.nowMillis() - sentMillis >= pauseMillis;
     // A far node that waited for each reply would be overdue in between.
     boolean awaitsReply =
@@ -185,7 +181,6 @@ public final class NodeReporter {
     if (isDue && !awaitsReply && (isWell || !wasWell)) {
       reporting = true;
       reportedTrouble = !isWell;
-      reportedUnready = !isReady.getAsBoolean();
       sentMillis = timers.nowMillis();
       directory.call(
           DirectoryProtocol.REPORT, report(rangesToName(), STUCK_IN_FULL), this::receive);
