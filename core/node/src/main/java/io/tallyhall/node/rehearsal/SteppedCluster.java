@@ -2,6 +2,7 @@ package io.tallyhall.node.rehearsal;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
@@ -60,7 +61,7 @@ public final class SteppedCluster {
             name,
             name,
             name,
-            "zone",
+            Member.UNNAMED_ZONE,
             name,
             founders,
             founders.size(),

@@ -79,6 +79,7 @@ class LargeClusterTest {
     await("the calls have ended", 10, workload::isIdle);
     List<Runnable> audit =
         List.of(
+            workload::putMissingLimits,
             workload::settleKeys,
             () -> workload.auditSince(START_MS),
             workload::askForEveryKey,
