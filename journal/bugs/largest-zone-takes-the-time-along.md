@@ -16,9 +16,7 @@ Leaders without a time also passed the directory round, and each new leader of i
 | It drops no record. | Two fast clocks would forget keys early. |
 | If all those nodes have started or paused together, it counts only after 15 s, and never after a pause beyond the limit on jumps. | Two machines that boot first, or leap in a short cut, would stamp before anyone could object. |
 
-The directory needs no time, so it now stays with its leader.
-
 **Cost.** Two of a range's three clocks that run fast together in a cut stamp that range ahead again, as in 0.5.0. So do two that leap together, if the cut lasts 15 s more. To the pair, both runs are the same as a plain cut, so no rule can refuse in one and decide in the other.
 
-**Tests.** `AgreedTimeTest`: `withoutTheLargestZoneTheRestHaveTheTimeThroughPausesAndRestartsButDropNoRecords`, `theHalfThatIsLeftFindsTheTimeAfterRestartingAtOnce` and `theDirectoryKeepsItsLeaderWhileNobodyHasTheTime`.
+**Tests.** `AgreedTimeTest`: `withoutTheLargestZoneTheRestHaveTheTimeThroughPausesAndRestartsButDropNoRecords` and `theHalfThatIsLeftFindsTheTimeAfterRestartingAtOnce`.
 `MajorityClockTest` has one for each limit.

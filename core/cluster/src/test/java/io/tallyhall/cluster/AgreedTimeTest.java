@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.replication.Groups;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -230,18 +229,6 @@ class AgreedTimeTest {
     cluster.run(18_000);
     assertThat(left).allMatch(node -> node.agreedClock().mayStampBy());
     assertThat(left).noneMatch(node -> node.agreedClock().mayForgetBy());
-  }
-
-  @Test
-  void theDirectoryKeepsItsLeaderWhileNobodyHasTheTime() {
-    decideSomething();
-    cluster.nodes.forEach(node -> node.skewMillis = YEAR);
-    long term = cluster.node("n1").host.view(Groups.DIRECTORY).term();
-
-    cluster.run(20_000);
-
-    assertThat(cluster.nodes).noneMatch(node -> node.agreedClock().isKnown());
-    assertThat(cluster.node("n1").host.view(Groups.DIRECTORY).term()).isEqualTo(term);
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.net.Retry;
-import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -85,17 +84,12 @@ public final class LeadershipTransfer {
     }
   }
 
-  /**
-   * A node that lacks the time refuses everything, so it hands its ranges to followers. The
-   * directory needs no time, and a new leader of it would forget which nodes are down.
-   */
+  /** A node that lacks the time refuses everything, so it hands its groups to followers. */
   public void stepAsideUnless(boolean fit) {
     if (fit) {
       fitMillis = site.nowMillis();
     } else if (site.nowMillis() - fitMillis > UNFIT_DELAY_MILLIS) {
-      ledWithASuccessor().stream()
-          .filter(view -> view.group() != Groups.DIRECTORY)
-          .forEach(this::toAnyFollower);
+      ledWithASuccessor().forEach(this::toAnyFollower);
     }
   }
 
