@@ -2308,7 +2308,7 @@ components:
     Health:
       type: object
       additionalProperties: false
-      required: [status, state, stale, partial, nodes, nodes_up, ranges, under_replicated, directory_under_replicated, moving, merging, unavailable_ranges, directory_leader, unavailable, recovering, slow, full, expired]
+      required: [status, state, stale, partial, nodes, nodes_up, ranges, under_replicated, directory_under_replicated, moving, merging, unavailable_ranges, directory_leader, unavailable, recovering, slow, full, expired, risks]
       properties:
         status: { enum: [ok] }
         state: { enum: [healthy, degraded, restoring, partly_unavailable, unavailable] }
@@ -2351,6 +2351,10 @@ components:
         expired:
           type: array
           description: Up to 100 nodes whose certificates have expired or are not yet valid, by their own clocks or, if they are not heard, their peers'.
+          items: { type: string }
+        risks:
+          type: array
+          description: Up to 100 sentences on why else a node or zone may not go, such as a broken link.
           items: { type: string }
     Token:
       type: object

@@ -143,7 +143,7 @@ final class Ballot {
         all(vote -> vote.wallShows(time) && vote.kept() && !vote.carries(time))
             .map(vote -> time - vote.carried())
             .toList();
-    return 2 * steps.size() < all(vote -> vote.wallShows(time)).count()
+    return 2L * steps.size() < all(vote -> vote.wallShows(time)).count()
         ? 0
         : steps.stream().max(Comparator.comparingLong(Math::abs)).orElse(0L);
   }
