@@ -2,6 +2,7 @@ package io.tallyhall.range;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Limits for each subject and member: the hard cases. {@link SubjectsModelTest} has the rest. */
@@ -256,6 +258,44 @@ class SubjectsTest {
     assertThat(rig.storedAtMs(keys.get(0))).isGreaterThanOrEqualTo(Rig.START_MS + 2 * HOUR_MS);
     assertThat(keys).allMatch(key -> status(charge(key, 1, bob)) == Status.MISMATCH);
     rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aReleaseThatHomeJudgesUnpinsItsBinding(int range) {
+    LimitSpec sliding = LimitSpec.of("tokens", PeriodKind.MINUTE).withSliding(true);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "rate", sliding, 100, null, 0));
+    String key = rig.keyIn(range);
+    status(reserve(key, 3, DAY_MS, ann));
+    assertThat(isPinnedAfter(Request.Decide.release(Rig.SHOP, key), range)).isFalse();
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "2, true", "2, false"})
+  void aResendPinsTheBindingOnlyWhileItsHoldIsOpen(int range, boolean commits) {
+    String key = rig.keyIn(range);
+    List<Request.Decide> resends =
+        List.of(
+            reserve(key, 3, DAY_MS, ann),
+            reserve(key, 4, DAY_MS, ann),
+            Request.Decide.extend(Rig.SHOP, key, DAY_MS),
+            Request.Decide.report(Rig.SHOP, key, Amounts.of("other", 1), DAY_MS),
+            Request.Decide.report(Rig.SHOP, key, Rig.tokens(1), DAY_MS));
+    assertThat(resends).allMatch(call -> isPinnedAfter(call, range));
+    status(
+        commits
+            ? Request.Decide.commit(Rig.SHOP, key, Rig.tokens(1))
+            : Request.Decide.release(Rig.SHOP, key));
+    assertThat(resends).noneMatch(call -> isPinnedAfter(call, range));
+    rig.assertSound();
+  }
+
+  private boolean isPinnedAfter(Request.Decide call, int range) {
+    rig.ask(call);
+    rig.pass(100);
+    var pins = ((RangeMachine) rig.ranges.get(range).machine).ledger().pinnedBindings();
+    return pins.get(Position.of(Rig.SHOP, call.key())) != null;
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Status;
 import io.tallyhall.ledger.HoldTerms;
 import io.tallyhall.ledger.SubjectCommand;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -12,8 +12,8 @@ import io.tallyhall.storage.KeyRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An attempt that may end a key whose binding is pinned. If it does, it tells the binding's range,
- * which frees the pin's heap. If that message is lost, the pin lasts for its full time.
+ * An attempt on a key whose binding may be pinned. If the key has ended, it tells the binding's
+ * range, which frees the pin's heap. If that message is lost, the pin lasts for its full time.
  */
 public final class PinWatch extends RangeAttempt {
   /** The whole message. One of escrow has its format here. */
@@ -33,13 +33,18 @@ public final class PinWatch extends RangeAttempt {
 
   /** For an attempt that a binding has sent on. Returns the attempt to make in its place. */
   static RangeAttempt over(LeaderTerm term, RangeAttempt attempt, @Nullable HoldTerms hold) {
-    long lastsMs =
+    // A settlement that finds no hold may repeat one that was applied after it had given up.
+    boolean mayBePinned =
         hold == null
-            ? ((Request.Decide) attempt.request()).ttlMs()
-            : hold.expiresAtMs() - hold.decidedAtMs();
-    return BindingAttempt.pins(lastsMs) && term.node().usesFormat7()
+            ? attempt.request().settles()
+            : BindingAttempt.pins(hold.expiresAtMs() - hold.decidedAtMs());
+    return (mayBePinned || pins(attempt)) && term.node().usesFormat7()
         ? new PinWatch(term, attempt, hold != null)
         : attempt;
+  }
+
+  private static boolean pins(RangeAttempt attempt) {
+    return BindingAttempt.pins(((Request.Decide) attempt.request()).ttlMs());
   }
 
   public static boolean takes(byte[] message) {
@@ -54,22 +59,36 @@ public final class PinWatch extends RangeAttempt {
 
   @Override
   public void reply(Answer answer) {
-    // A verdict is answered before it is copied, so the ledger may not show it yet.
-    if (answer.status() == Status.DENIED || answer.status() == Status.COMMITTED || holdIsGone()) {
+    if (keyHasEnded(answer)) {
       Position binding = position().movedBy(((Request.Decide) request()).offset());
-      if (term.pipeline().owns(binding)) {
-        receive(term, binding);
-      } else {
+      if (!term.pipeline().owns(binding)) {
         term.node().messenger().send(binding, new byte[] {KEY_HAS_ENDED});
+      } else if (pins(this)) {
+        // This attempt's own pin may still be on its way through the log.
+        term.pipeline().submit(new SubjectCommand.UnpinEnded(binding));
+      } else {
+        receive(term, binding);
       }
     }
     watched.reply(answer);
   }
 
-  private boolean holdIsGone() {
-    return wasHeld
-        && term.pipeline().owns(position())
-        && term.ledger().holds().terms(position()) == null;
+  /** A verdict is answered before it is copied, so the ledger may not show it yet. */
+  private boolean keyHasEnded(Answer answer) {
+    if (answer instanceof Answer.Allowed allowed) {
+      Answer.HoldView hold = allowed.hold();
+      return hold == null || hold.state() != HoldState.OPEN;
+    }
+    return switch (answer.status()) {
+      case DENIED, VOIDED, COMMITTED, RELEASED, EXPIRED -> true;
+      // Only a key that has been decided gets these.
+      case CONFLICT, MISMATCH, REPORTED -> hasNoHold();
+      default -> wasHeld && hasNoHold();
+    };
+  }
+
+  private boolean hasNoHold() {
+    return term.pipeline().owns(position()) && term.ledger().holds().terms(position()) == null;
   }
 
   @Override
