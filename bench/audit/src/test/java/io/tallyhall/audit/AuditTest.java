@@ -1,5 +1,6 @@
 package io.tallyhall.audit;
 
+import static io.tallyhall.audit.history.Promise.API;
 import static io.tallyhall.audit.history.Promise.P1;
 import static io.tallyhall.audit.history.Promise.P2;
 import static io.tallyhall.audit.history.Promise.P3;
@@ -80,6 +81,26 @@ class AuditTest extends ScriptedHistory {
     call(Decide.commit("w", "a", tokens(5)), committed(5, 0));
     call(reserve("a", 10), held(HoldState.OPEN, true));
     broken(P2);
+  }
+
+  @Test
+  void aReportMayConflictWithAReleaseThatCameAfterTheExpiry() {
+    releaseLateAndReport();
+    broken();
+  }
+
+  @Test
+  void aReplayMayNotShowThatReleaseAsTheHoldsEnd() {
+    releaseLateAndReport();
+    call(reserve("a", 10), held(HoldState.RELEASED, true));
+    broken(API);
+  }
+
+  private void releaseLateAndReport() {
+    call(reserve("a", 10), HELD);
+    now += 5_000 * MS;
+    call(Decide.release("w", "a"), RELEASED);
+    call(Decide.report("w", "a", tokens(5), 1_000), new Answer.Conflict("", HoldState.RELEASED));
   }
 
   @Test
