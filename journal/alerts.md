@@ -36,7 +36,7 @@ The JDK's HTTP client posts them, on its own threads. A lane has 64 under way. R
 It is a shared setting of the directory, as tokens are, and a PUT is answered once every node that answers has it. Keeping it beside the plans would have needed a request, a command and a part of the ledger, and a question to that range before each post.
 The secret is an HMAC of the URL under the cluster's credentials, so two nodes that take the same PUT at once give the same one.
 
-A restore brings the webhook back. Leaving it out would lose alerts without a word after a disaster. The price is that a rehearsal must say `--without-webhook`.
+A restore at first always brought the webhook back, so [rehearsals sent real alerts](bugs/rehearsal-sends-real-alerts.md).
 
 ## Measured
 

@@ -59,7 +59,10 @@ class InitCommandTest {
       var early =
           new FutureTask<>(() -> run(cluster, 1, "lookup " + workspace + " k --timeout 240"));
       Thread.ofVirtual().start(early);
-      run(cluster, 0, restore + " --timeout 120").ok();
+      // These nodes could be a rehearsal's or a recovery's.
+      assertThat(run(cluster, 0, restore + " --timeout 120").err())
+          .contains("nothing was restored", "--with-webhook", "--without-webhook");
+      run(cluster, 0, restore + " --timeout 120 --with-webhook").ok();
       assertThat(early.get().ok()).contains("allowed");
       assertThat(run(cluster, 0, "webhook show").ok()).isEqualTo(webhook);
     }

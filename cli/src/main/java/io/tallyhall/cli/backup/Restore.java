@@ -43,7 +43,7 @@ public final class Restore {
    * @param clockErrorMs how far the clock of that log may be from the cluster's
    * @param guesses whether to go on though the logs leave some bill undetermined
    * @param nowMs the latest that a change without a time can have been made; 0 if the logs tell
-   * @param keepsWebhook null keeps it unless the restore is a rehearsal
+   * @param keepsWebhook null if no option says, as befits only a restore that is a rehearsal
    */
   public record Options(
       List<WorkLine> work,
@@ -257,6 +257,7 @@ public final class Restore {
     cluster.foundForRestore();
     ReplicaMap map = new ReplicaMap(cluster);
     checkRetention(map.overview());
+    requireChoiceOfWebhook(map.overview());
     KeyLoader loader = new KeyLoader(cluster, map, backup, plan.id(), progress);
     RestoreTarget target =
         new RestoreTarget(cluster, map, loader, plan.id(), plan.input().timeMs());
@@ -274,7 +275,7 @@ public final class Restore {
       for (Map.Entry<String, String> token : tokens().entrySet()) {
         cluster.restoreToken(token.getKey(), token.getValue());
       }
-      restoreWebhook(map.overview());
+      restoreWebhook();
     }
     List<Integer> partsLeft = loads && share.count() > 1 ? target.markLoaded(share) : List.of();
     if (partsLeft.isEmpty()) {
@@ -284,12 +285,23 @@ public final class Restore {
     return result(displacedTokens(map.overview()), finishedBefore, partsLeft);
   }
 
-  private void restoreWebhook(BackupReply.Inventory target) throws IOException {
+  /** Nothing tells a rehearsal from a recovery, unless {@code dev} has founded the cluster. */
+  private void requireChoiceOfWebhook(BackupReply.Inventory target) {
+    Webhook webhook = backup.manifest().webhook();
+    if (webhook != null
+        && options.keepsWebhook() == null
+        && requireNonNull(target.self()).foundedForRestore()) {
+      throw new IllegalArgumentException(
+          "nothing was restored, because this cluster would send real alerts to %s. Run it again with --with-webhook if it replaces the old cluster, or with --without-webhook for a rehearsal"
+              .formatted(webhook));
+    }
+  }
+
+  private void restoreWebhook() throws IOException {
     Webhook webhook = backup.manifest().webhook();
     if (webhook == null) {
       return;
-    } else if (!requireNonNullElse(
-        options.keepsWebhook(), requireNonNull(target.self()).foundedForRestore())) {
+    } else if (!requireNonNullElse(options.keepsWebhook(), false)) {
       progress.print("the webhook is left out, so this cluster sends no alerts");
       return;
     }

@@ -96,7 +96,8 @@ public final class RestoreCommand extends RemoteCommand {
 
   @Option(
       names = "--with-webhook",
-      description = "Restore the webhook even into a `dev` cluster, which then sends real alerts.")
+      description =
+          "Restore the webhook, so that the cluster sends real alerts. A backup with a webhook needs one of these two options.")
   private boolean withWebhook;
 
   @Option(
