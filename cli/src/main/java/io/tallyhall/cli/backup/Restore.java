@@ -44,6 +44,7 @@ public final class Restore {
    * @param guesses whether to go on though the logs leave some bill undetermined
    * @param nowMs the latest that a change without a time can have been made; 0 if the logs tell
    * @param keepsWebhook null if no option says, as befits only a restore that is a rehearsal
+   * @param slacksMs by the place of each line whose time is rough, how much later it may be
    */
   public record Options(
       List<WorkLine> work,
@@ -55,12 +56,24 @@ public final class Restore {
       long clockErrorMs,
       boolean guesses,
       long nowMs,
-      @Nullable Boolean keepsWebhook) {
+      @Nullable Boolean keepsWebhook,
+      Map<String, Long> slacksMs) {
     public static final long CLOCK_ERROR_MS = 500;
 
     public Options(
         List<WorkLine> work, List<LimitRow> limits, boolean skipDamagedKeys, Zones zones) {
-      this(work, limits, skipDamagedKeys, zones, null, List.of(), CLOCK_ERROR_MS, false, 0, null);
+      this(
+          work,
+          limits,
+          skipDamagedKeys,
+          zones,
+          null,
+          List.of(),
+          CLOCK_ERROR_MS,
+          false,
+          0,
+          null,
+          Map.of());
     }
 
     public Options withChanges(List<? extends LoggedChange> log) {
@@ -69,7 +82,17 @@ public final class Restore {
 
     public Options withChanges(List<? extends LoggedChange> log, long errorMs) {
       return new Options(
-          work, limits, skipDamagedKeys, zones, before, log, errorMs, guesses, nowMs, keepsWebhook);
+          work,
+          limits,
+          skipDamagedKeys,
+          zones,
+          before,
+          log,
+          errorMs,
+          guesses,
+          nowMs,
+          keepsWebhook,
+          slacksMs);
     }
 
     public Options endingBefore(@Nullable Instant time) {
@@ -83,7 +106,8 @@ public final class Restore {
           clockErrorMs,
           guesses,
           nowMs,
-          keepsWebhook);
+          keepsWebhook,
+          slacksMs);
     }
 
     public Options guessing() {
@@ -97,7 +121,8 @@ public final class Restore {
           clockErrorMs,
           true,
           nowMs,
-          keepsWebhook);
+          keepsWebhook,
+          slacksMs);
     }
 
     public Options runAt(long timeMs) {
@@ -111,7 +136,8 @@ public final class Restore {
           clockErrorMs,
           guesses,
           timeMs,
-          keepsWebhook);
+          keepsWebhook,
+          slacksMs);
     }
 
     <T extends LoggedChange> Stream<T> changesOf(Class<T> kind) {

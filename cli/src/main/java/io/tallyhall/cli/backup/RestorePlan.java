@@ -15,6 +15,7 @@ import io.tallyhall.ledger.backup.ImageMerger;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.MergeInput;
 import io.tallyhall.ledger.backup.MergeReport;
+import io.tallyhall.ledger.backup.RoughLogs;
 import io.tallyhall.ledger.backup.WorkLog;
 import io.tallyhall.range.periods.NodeCalendar;
 import java.io.IOException;
@@ -38,16 +39,17 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
     WorkLog work = new WorkLog(options.work(), RecordKey::of);
     requireNone(work.problems());
     options.changes().forEach(work::want);
-    if (!work.isEmpty()) {
-      noteRecords(cluster, backup, work);
-    }
+    List<RestoreItem.OfRecord> records =
+        work.isEmpty() ? List.of() : recordsFor(cluster, backup, work);
+    records.forEach(work::note);
     BackupManifest manifest = backup.manifest();
     List<LoggedChange> changes = new ArrayList<>(options.changes());
     options.limits().forEach(row -> changes.add(ChangeLine.undated(row.place(), row.toPut(null))));
+    var logs = new RoughLogs(options.work(), changes, options.slacksMs(), options.clockErrorMs());
     MergeInput input =
         new MergeInput(
             work,
-            changes,
+            logs.changes(),
             backup.lostKeys(),
             manifest.forgottenThroughMs(),
             options.dates().mapToLong(Map.Entry::getValue).reduce(manifest.newestMs(), Math::max),
@@ -62,14 +64,17 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
     ImageMerger trial = new ImageMerger(input);
     backup.merge(trial, "checked", _ -> {});
     requireNone(trial.report().problems());
+    if (!logs.areExact()) {
+      new RoughTimeCheck(backup, input, records, logs).nameDoubts(options.work(), trial.report());
+    }
     return new RestorePlan(id, input, trial.report());
   }
 
   /**
-   * Reads many files at once, and notes what they have in their order, so that every run agrees.
+   * Reads many files at once, and gives what they have in their order, so that every run agrees.
    */
-  private static void noteRecords(ClusterAccess cluster, BackupReader backup, WorkLog work)
-      throws IOException {
+  private static List<RestoreItem.OfRecord> recordsFor(
+      ClusterAccess cluster, BackupReader backup, WorkLog work) throws IOException {
     List<RecordsFile> files = backup.soundKeyFiles();
     Map<String, List<RestoreItem.OfRecord>> found = new ConcurrentHashMap<>();
     cluster.forEach(
@@ -90,7 +95,7 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
               });
           found.put(file.file(), records);
         });
-    files.forEach(file -> requireNonNull(found.get(file.file())).forEach(work::note));
+    return files.stream().flatMap(file -> requireNonNull(found.get(file.file())).stream()).toList();
   }
 
   static void requireNone(List<String> problems) {

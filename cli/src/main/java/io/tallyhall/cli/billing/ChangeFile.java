@@ -18,6 +18,7 @@ import io.tallyhall.ledger.backup.WorkspaceLine;
 import io.tallyhall.ledger.limits.Period;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,15 +29,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param thousands the mark between thousands, or empty if it is not known
  * @param zone of the times that have no offset, if it is known
+ * @param slacksMs is filled as for a {@link LogFile}
  */
-public record ChangeFile(String thousands, @Nullable ZoneId zone) {
+public record ChangeFile(String thousands, @Nullable ZoneId zone, Map<String, Long> slacksMs) {
+  public ChangeFile(String thousands, @Nullable ZoneId zone) {
+    this(thousands, zone, new HashMap<>());
+  }
+
   /** Throws {@link IllegalArgumentException} if anything in the file is wrong. */
   public List<LoggedChange> read(Path file) {
     return LogFile.read(file, this::parse);
   }
 
   List<LoggedChange> parse(String name, String text) {
-    LogFile log = new LogFile(new ChangeColumns(), zone);
+    LogFile log = new LogFile(new ChangeColumns(), zone, slacksMs);
     return log.parse(name, text, (place, fields) -> lineOf(log, place, fields));
   }
 

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * What the callers' logs have in common: JSON lines or CSV, read whole or not at all, with times.
  *
  * @param zone of the times that have no offset, if it is known
+ * @param slacksMs gets the place of each line whose time is rough, and how much later it may be
  */
-record LogFile(CsvColumns columns, @Nullable ZoneId zone) {
+record LogFile(CsvColumns columns, @Nullable ZoneId zone, Map<String, Long> slacksMs) {
   private static final int MAX_MEBIBYTES = 256;
 
   /** Seconds, milliseconds, microseconds or nanoseconds: their lengths differ until 2286. */
@@ -48,10 +49,14 @@ record LogFile(CsvColumns columns, @Nullable ZoneId zone) {
   <T> List<T> parse(String name, String text, BiFunction<String, Map<String, String>, T> lineOf) {
     List<T> lines = new ArrayList<>();
     List<String> problems = new ArrayList<>();
+    RoughTimes rough = new RoughTimes();
     Consumer<FileEntry> add =
         entry -> {
           try {
-            lines.add(lineOf.apply(name + ", " + entry.place(), entry.fields().get()));
+            String place = name + ", " + entry.place();
+            Map<String, String> fields = entry.fields().get();
+            lines.add(lineOf.apply(place, fields));
+            rough.note(place, fields.getOrDefault(timeField(fields), ""));
           } catch (InvalidRequestException e) {
             problems.add(entry.place() + ": " + e.getMessage());
           }
@@ -64,7 +69,12 @@ record LogFile(CsvColumns columns, @Nullable ZoneId zone) {
     if (!problems.isEmpty()) {
       throw BadRows.of("nothing was changed", problems);
     }
+    rough.addTo(slacksMs);
     return lines;
+  }
+
+  static String timeField(Map<String, String> fields) {
+    return fields.getOrDefault("decided_at", "").isEmpty() ? "time" : "decided_at";
   }
 
   long timeMs(String field, String text) {

@@ -23,20 +23,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param thousands the mark between thousands, or empty if it is not known
  * @param zone of the times that have no offset, if it is known
+ * @param slacksMs is filled as for a {@link LogFile}
  */
-public record WorkFile(String thousands, @Nullable ZoneId zone) {
+public record WorkFile(String thousands, @Nullable ZoneId zone, Map<String, Long> slacksMs) {
+  public WorkFile(String thousands, @Nullable ZoneId zone) {
+    this(thousands, zone, new HashMap<>());
+  }
+
   /** Throws {@link IllegalArgumentException} if anything in the file is wrong. */
   public List<WorkLine> read(Path file) {
     return LogFile.read(file, this::parse);
   }
 
   List<WorkLine> parse(String name, String text) {
-    LogFile log = new LogFile(new WorkColumns(), zone);
+    LogFile log = new LogFile(new WorkColumns(), zone, slacksMs);
     return log.parse(name, text, (place, fields) -> lineOf(log, place, fields));
   }
 
   private WorkLine lineOf(LogFile log, String place, Map<String, String> fields) {
-    String time = fields.getOrDefault("decided_at", "").isEmpty() ? "time" : "decided_at";
+    String time = LogFile.timeField(fields);
     Op op =
         switch (fields.getOrDefault("op", "").toLowerCase(Locale.ROOT)) {
           case "charge" -> Op.CHARGE;

@@ -19,7 +19,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -138,7 +140,8 @@ public final class RestoreCommand extends RemoteCommand {
     } else if (withWebhook && withoutWebhook) {
       throw new IllegalArgumentException("give --with-webhook or --without-webhook, not both");
     }
-    WorkFile reader = new WorkFile(thousands, zone);
+    Map<String, Long> slacksMs = new HashMap<>();
+    WorkFile reader = new WorkFile(thousands, zone, slacksMs);
     List<WorkLine> work = workFiles.stream().flatMap(file -> reader.read(file).stream()).toList();
     if (work.isEmpty() && !workFiles.isEmpty()) {
       // A finished restore cannot be given work later.
@@ -151,12 +154,13 @@ public final class RestoreCommand extends RemoteCommand {
         new JdkZones(),
         before,
         changeFiles.stream()
-            .flatMap(file -> new ChangeFile(thousands, zone).read(file).stream())
+            .flatMap(file -> new ChangeFile(thousands, zone, slacksMs).read(file).stream())
             .toList(),
         clockErrorMs,
         acceptGuesses,
         System.currentTimeMillis(),
-        (withWebhook || withoutWebhook) ? withWebhook : null);
+        (withWebhook || withoutWebhook) ? withWebhook : null,
+        slacksMs);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.tallyhall.server.security.Webhook;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -63,7 +64,8 @@ class RestoreWebhookTest {
             0,
             false,
             0,
-            keepsWebhook);
+            keepsWebhook,
+            Map.of());
     Restore.run(copy, rig.folder, options, said::add);
     return copy;
   }

@@ -4,10 +4,12 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** What merging a backup's images and the callers' work came to. */
 public final class MergeReport {
@@ -42,6 +44,8 @@ public final class MergeReport {
   private final List<String> problems = new ArrayList<>();
   final List<Unsure> unsure = new ArrayList<>();
   final List<Overage> overages = new ArrayList<>();
+  final Map<String, Bills> bills = new LinkedHashMap<>();
+  Predicate<String> keepsBillsOf = _ -> false;
   int endedHolds;
   int lostHolds;
   int changes;

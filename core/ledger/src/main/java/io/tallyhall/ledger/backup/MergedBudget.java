@@ -39,6 +39,9 @@ final class MergedBudget {
   /** Whether anything was counted in it by home's last image, or by any holder's. */
   boolean isImaged;
 
+  /** What the lines add to the {@code used} of its subjects or members. */
+  long usedByParties;
+
   /** What the images' usage lacks. */
   private final List<Work> works = new ArrayList<>();
 

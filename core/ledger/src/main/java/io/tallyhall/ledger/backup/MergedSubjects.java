@@ -208,6 +208,7 @@ final class MergedSubjects {
     long displaced = Math.min(lacking, before.used);
     presumed.put(counter, new Presumed(before.used - displaced + fitted - sure, greatestSize));
     row.count(limit, budget.period, Use.RECORD, 0, amount, fitted - displaced, line.timeMs());
+    budget.usedByParties += fitted - displaced;
     return fitted;
   }
 

@@ -98,6 +98,10 @@ public record WorkLine(
         labels);
   }
 
+  WorkLine notBefore(long earliestMs) {
+    return timeMs >= earliestMs ? this : billing(op, amounts, earliestMs);
+  }
+
   /** One of the bills that its totals stand for. */
   WorkLine billing(Op call, Amounts part, long atMs) {
     Amounts lacked = part.equals(amounts) ? shortfall : Amounts.NONE;

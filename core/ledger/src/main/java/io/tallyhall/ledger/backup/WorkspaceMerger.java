@@ -255,6 +255,9 @@ final class WorkspaceMerger {
     doubtBoundaries();
     doubtChangesThatHomeLacks();
     doubts.report(name, budgets, report);
+    if (report.keepsBillsOf.test(name)) {
+      report.bills.computeIfAbsent(name, _ -> new Bills()).note(budgets, replay.ledger);
+    }
   }
 
   private void addRecords(List<RestoreItem.OfRecord> records, boolean areInNoImage) {
