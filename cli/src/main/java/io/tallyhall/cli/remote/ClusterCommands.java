@@ -277,7 +277,8 @@ public final class ClusterCommands {
       return waits ? awaitEmpty(api) : started;
     }
 
-    private JsonNode awaitEmpty(Api api) throws IOException {
+    JsonNode awaitEmpty(Api api) throws IOException {
+      long stoppedMs = 0;
       while (true) {
         Api.pause(POLL_MS);
         JsonNode now =
@@ -287,13 +288,20 @@ public final class ClusterCommands {
                 .filter(each -> each.path("name").asText().equals(node))
                 .findAny()
                 .orElseThrow(() -> new IOException(node + " is no longer a member"));
-        if (now.path("state").asText().equals("drained")) {
+        String state = now.path("state").asText();
+        if (state.equals("drained")) {
           return Api.body().put("status", "ok").put("message", node + " is drained");
         }
-        err()
-            .printf(
-                "%s is %s; replicas left: %s%n",
-                node, now.path("state").asText(), now.path("replicas"));
+        // A restart or an outdated list may show another state for a while.
+        stoppedMs = state.equals("draining") ? 0 : stoppedMs + POLL_MS;
+        if (stoppedMs > timeoutSeconds * 1_000L) {
+          throw new IOException(
+              node
+                  + (state.equals("down")
+                      ? " is down. Start it and wait again, or else remove it"
+                      : " is no longer draining: the drain was undone, or the node began again on an empty folder. Drain it again"));
+        }
+        err().printf("%s is %s; replicas left: %s%n", node, state, now.path("replicas"));
       }
     }
   }
