@@ -40,8 +40,7 @@ final class Purse {
   /** Makes that limit's period the current one, with the limit's present size. */
   void enter(Limit limit, @Nullable Limit predecessor, long nowMs) {
     Period period = periodOf(limit, nowMs);
-    boolean isAnother = !period.equals(current);
-    if (isAnother) {
+    if (!period.equals(current)) {
       leaveCurrent();
       current = period;
       period.reachEverything();
@@ -49,14 +48,12 @@ final class Purse {
       periods.add(period);
       period.spans.add(new Span(this, period, ++spansMade));
     } else if (period.size.isCutIntoBy(limit.terms.size())) {
-      closeSpan();
-    }
-    if (predecessor != null && !periodOf(predecessor, nowMs).spans.isEmpty()) {
+      closeSpan(); } else if (limit.terms.size() > period.size.amount) { keepSizeForDebts(); } if (predecessor != null && !periodOf(predecessor, nowMs).spans.isEmpty()) {
       share(periodOf(predecessor, nowMs), period);
     }
     boolean isCut = limit.terms.size() < period.size.amount;
     period.size.resize(limit.terms.size());
-    if (isCut || (isAnother && period.size.free < 0)) {
+    if (isCut) {
       period.yieldPledges(Long.MAX_VALUE);
     }
     balance();
@@ -126,7 +123,10 @@ final class Purse {
     }
   }
 
-  /** Lets free room go where it belongs, until nothing moves. */
+  /** Keeps the open span from taking size that may come free while an older period owes. */
+void keepSizeForDebts() { Period now = current; if (now != null && periods.stream().anyMatch(it -> !it.equals(now) && !it.isFinal && it.size.equals(now.size) && it.total(Span::overage) > 0)) { keepFree(now.size); } }
+
+/** Lets free room go where it belongs, until nothing moves. */
   void balance() {
     List<Period> unsettled = periods.stream().filter(period -> !period.isFinal).toList();
     List<Long> before;
@@ -172,12 +172,7 @@ final class Purse {
 
   /** A limit that comes back brings what its former size had paid. */
   private static void share(Period from, Period to) {
-    for (Span span : to.spans) {
-      if (!to.size.equals(from.size) && span.part(to.size) > 0) {
-        from.size.free -= span.part(to.size);
-        span.parts.put(from.size, span.parts.remove(to.size));
-      }
-    }
+    if (!to.size.equals(from.size)) { to.yieldPledges(Long.MAX_VALUE); for (Span span : to.spans) { span.giveBack(from.size, -span.part(to.size)); span.parts.remove(to.size); } }
     to.size = from.size;
     if (from.endMs == to.endMs) {
       from.plainGrants.addAll(to.plainGrants);

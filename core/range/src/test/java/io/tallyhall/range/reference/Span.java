@@ -48,7 +48,7 @@ final class Span implements Tally {
 
   @Override
   public void bill(Job job, long amount) {
-    long unused = holds.getOrDefault(job, 0L) - amount;
+    if (!isOpen()) { purse.keepSizeForDebts(); } long unused = holds.getOrDefault(job, 0L) - amount;
     holds.remove(job);
     work += amount;
     period.billed += amount;
@@ -62,7 +62,7 @@ final class Span implements Tally {
     if (period.hasEnded) {
       return;
     }
-    List<Source> order = lastSourceFirst();
+    if (!isOpen()) { purse.keepSizeForDebts(); } List<Source> order = lastSourceFirst();
     order.sort(Comparator.comparing(source -> source.isTakenBack));
     Map<Source, Long> freed = lastParts(amount - overage(), order);
     for (Source source : freed.keySet()) {
