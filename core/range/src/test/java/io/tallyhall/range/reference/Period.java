@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -117,24 +116,24 @@ final class Period {
     }
   }
 
-  /** The grants that a hold has freed take over in each later span, which may free others. */
+  /** Each grant that a hold has freed takes over in the later spans, which may free others. */
   void passOn(Map<Source, Long> unused, Span from) {
-    TreeMap<Source, Long> freed = new TreeMap<>(Source.PAYING_ORDER);
-    freed.putAll(unused);
-    freed.remove(size);
-    beforeOpenSpan(
-        () -> {
-          for (Span span : spans.subList(spans.indexOf(from) + 1, spans.size())) {
-            for (Source grant : List.copyOf(freed.keySet())) {
-              for (Source later : span.lastSourceFirst()) {
-                long amount = span.replace(later, grant, freed.getOrDefault(grant, 0L));
-                freed.merge(grant, -amount, Long::sum);
-                freed.merge(later, amount, Long::sum);
-              }
-            }
-          }
-        });
-    freed.forEach((grant, amount) -> grant.removed += grant.isTakenBack ? amount : 0);
+    List<Source> grants = new ArrayList<>(unused.keySet());
+    grants.remove(size);
+    grants.sort(Source.PAYING_ORDER);
+    beforeOpenSpan(() -> grants.forEach(grant -> passOn(grant, unused.get(grant), from)));
+  }
+
+  private void passOn(Source grant, long freed, Span from) {
+    long left = freed;
+    for (Source later : freed > 0 ? sources().reversed() : List.<Source>of()) {
+      for (Span span : spans.subList(spans.indexOf(from) + 1, spans.size())) {
+        long amount = span.replace(later, grant, left);
+        left -= amount;
+        passOn(later, amount, span);
+      }
+    }
+    grant.removed += grant.isTakenBack ? left : 0;
   }
 
   void pledgeToSoftHolds() {

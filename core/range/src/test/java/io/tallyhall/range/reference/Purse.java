@@ -20,7 +20,7 @@ final class Purse {
 
   private Source rollover = newBalance();
   private @Nullable Period current;
-  int spansMade;
+  private int spansMade;
 
   Span openSpan() {
     return requireNonNull(current).spans.getLast();
@@ -48,7 +48,11 @@ final class Purse {
       periods.add(period);
       period.spans.add(new Span(this, period, ++spansMade));
     } else if (period.size.isCutIntoBy(limit.terms.size())) {
-      closeSpan(); } else if (limit.terms.size() > period.size.amount) { keepSizeForDebts(); } if (predecessor != null && !periodOf(predecessor, nowMs).spans.isEmpty()) {
+      closeSpan();
+    } else if (limit.terms.size() > period.size.amount) {
+      keepSizeForDebts();
+    }
+    if (predecessor != null && !periodOf(predecessor, nowMs).spans.isEmpty()) {
       share(periodOf(predecessor, nowMs), period);
     }
     boolean isCut = limit.terms.size() < period.size.amount;
@@ -124,9 +128,21 @@ final class Purse {
   }
 
   /** Keeps the open span from taking size that may come free while an older period owes. */
-void keepSizeForDebts() { Period now = current; if (now != null && periods.stream().anyMatch(it -> !it.equals(now) && !it.isFinal && it.size.equals(now.size) && it.total(Span::overage) > 0)) { keepFree(now.size); } }
+  void keepSizeForDebts() {
+    Period now = current;
+    if (now != null
+        && periods.stream()
+            .anyMatch(
+                it ->
+                    !it.equals(now)
+                        && !it.isFinal
+                        && it.size.equals(now.size)
+                        && it.total(Span::overage) > 0)) {
+      keepFree(now.size);
+    }
+  }
 
-/** Lets free room go where it belongs, until nothing moves. */
+  /** Lets free room go where it belongs, until nothing moves. */
   void balance() {
     List<Period> unsettled = periods.stream().filter(period -> !period.isFinal).toList();
     List<Long> before;
@@ -172,7 +188,13 @@ void keepSizeForDebts() { Period now = current; if (now != null && periods.strea
 
   /** A limit that comes back brings what its former size had paid. */
   private static void share(Period from, Period to) {
-    if (!to.size.equals(from.size)) { to.yieldPledges(Long.MAX_VALUE); for (Span span : to.spans) { span.giveBack(from.size, -span.part(to.size)); span.parts.remove(to.size); } }
+    if (!to.size.equals(from.size)) {
+      to.yieldPledges(Long.MAX_VALUE);
+      for (Span span : to.spans) {
+        span.giveBack(from.size, -span.part(to.size));
+        span.parts.remove(to.size);
+      }
+    }
     to.size = from.size;
     if (from.endMs == to.endMs) {
       from.plainGrants.addAll(to.plainGrants);

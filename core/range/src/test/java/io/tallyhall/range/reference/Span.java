@@ -3,9 +3,11 @@ package io.tallyhall.range.reference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The keys that came between two changes of a purse, and what each source pays for them. */
 final class Span implements Tally {
@@ -18,8 +20,7 @@ final class Span implements Tally {
   /** Less what was refunded within the period. */
   private long work;
 
-  /** The number of the span that was open when it last took room. */
-  private int lastDrewIn;
+  private final Set<Source> drewOn = new HashSet<>();
 
   Span(Purse purse, Period period, int number) {
     this.purse = purse;
@@ -48,7 +49,10 @@ final class Span implements Tally {
 
   @Override
   public void bill(Job job, long amount) {
-    if (!isOpen()) { purse.keepSizeForDebts(); } long unused = holds.getOrDefault(job, 0L) - amount;
+    if (!isOpen()) {
+      purse.keepSizeForDebts();
+    }
+    long unused = holds.getOrDefault(job, 0L) - amount;
     holds.remove(job);
     work += amount;
     period.billed += amount;
@@ -62,7 +66,10 @@ final class Span implements Tally {
     if (period.hasEnded) {
       return;
     }
-    if (!isOpen()) { purse.keepSizeForDebts(); } List<Source> order = lastSourceFirst();
+    if (!isOpen()) {
+      purse.keepSizeForDebts();
+    }
+    List<Source> order = lastSourceFirst();
     order.sort(Comparator.comparing(source -> source.isTakenBack));
     Map<Source, Long> freed = lastParts(amount - overage(), order);
     for (Source source : freed.keySet()) {
@@ -117,7 +124,7 @@ final class Span implements Tally {
       long amount = period.take(source, left);
       if (amount > 0) {
         parts.merge(source, amount, Long::sum);
-        lastDrewIn = purse.spansMade;
+        drewOn.add(source);
       }
       left -= amount;
     }
@@ -129,7 +136,8 @@ final class Span implements Tally {
 
   /** The earlier source takes over up to that much of a live one's part. Returns how much. */
   long replace(Source later, Source earlier, long most) {
-    boolean couldHaveUsed = earlier.firstSpan <= lastDrewIn && number <= earlier.lastSpan;
+    boolean couldHaveUsed =
+        (earlier.firstSpan <= number || drewOn.contains(earlier)) && number <= earlier.lastSpan;
     long amount =
         couldHaveUsed && later.isLive() && earlier.paysBefore(later)
             ? Math.clamp(most, 0, part(later))
