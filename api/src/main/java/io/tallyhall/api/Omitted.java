@@ -5,7 +5,9 @@ import io.tallyhall.api.bytes.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +59,7 @@ public record Omitted(int bits) {
     }
     LimitSpec filled = given;
     for (Field field : Field.values()) {
-      filled = kept.has(field) ? copyIfItFits(field, earlier, filled) : filled;
+      filled = kept.has(field) ? copied(field, earlier, filled).orElse(filled) : filled;
     }
     return filled;
   }
@@ -65,18 +67,18 @@ public record Omitted(int bits) {
   /** The field, if any, that says what the limit counts and that {@link #fill} cannot keep. */
   @Nullable Field displacedBy(LimitSpec given, LimitSpec earlier) {
     LimitSpec filled = fill(given, earlier);
-    if (has(Field.PER) && filled.per() != earlier.per()) {
-      return Field.PER;
-    }
-    boolean keepsSliding = has(Field.SLIDING) && given.period() == earlier.period();
-    return keepsSliding && filled.sliding() != earlier.sliding() ? Field.SLIDING : null;
+    Omitted kept = given.period() == earlier.period() ? this : but(Field.SLIDING);
+    return Stream.of(Field.PER, Field.SLIDING)
+        .filter(field -> kept.has(field) && copied(field, earlier, filled).isEmpty())
+        .findFirst()
+        .orElse(null);
   }
 
-  private static LimitSpec copyIfItFits(Field field, LimitSpec from, LimitSpec to) {
+  private static Optional<LimitSpec> copied(Field field, LimitSpec from, LimitSpec to) {
     try {
-      return field.copy(from, to);
+      return Optional.of(field.copy(from, to));
     } catch (InvalidRequestException ruledOut) {
-      return to;
+      return Optional.empty();
     }
   }
 
