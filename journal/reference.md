@@ -25,6 +25,7 @@ mvn -B -q -pl core/range -am test -Dsurefire.failIfNoSpecifiedTests=false \
   => tokens soft 00:00-02:00 has overage 300, not 0
 ```
 
+To play one again, run `AgainstReferenceTest#aChosenStoryAgrees` with its steps in `-Dstory`, on lines or between semicolons.
 If a story still has a split or an outage, the ledger disagrees with itself, and so is wrong whatever the rules say.
 
 ## Where the rules leave a choice
@@ -34,6 +35,7 @@ The reference first chose otherwise on these points. Stories showed the ledger's
 - Free size takes over the last grant first, in the oldest span first, and before any overage is repaid. The open span gets the sources that the closed ones leave.
 - A grant that a hold frees takes over in later spans before the freed size does, even if the grant has ended since. That is what those spans would have spent without the hold.
 - A cut closes a span only if it goes below what the size has paid. What a hold gives back goes to the cut before it repays overage.
+- While an older period on the same size has overage, the open span closes before any of that size can come free.
 - A soft hold gets its pledges when a span closes, or when it grows in a closed span. Any cut takes all its live pledges.
 - Once the cap has kept some of a size from rolling over, what holds free later does not roll over either.
 - A limit that comes back within its period goes on from the size that it shared, even with `replace`.

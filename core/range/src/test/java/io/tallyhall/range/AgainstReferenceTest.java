@@ -1,5 +1,6 @@
 package io.tallyhall.range;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import io.tallyhall.range.reference.Histories;
@@ -7,6 +8,7 @@ import io.tallyhall.range.reference.Ingredient;
 import io.tallyhall.range.reference.Reference;
 import io.tallyhall.range.reference.Shrinker;
 import io.tallyhall.range.reference.Step;
+import io.tallyhall.range.reference.Stories;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -58,6 +60,26 @@ class AgainstReferenceTest {
   @EnabledIfSystemProperty(named = "without", matches = ".*")
   void aChosenMixAgrees() {
     compare(EnumSet.complementOf(ingredients(System.getProperty("without"))));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "story", matches = "(?s).+")
+  void aChosenStoryAgrees() {
+    assertAgrees(System.getProperty("story"));
+  }
+
+  @Test
+  void aPrintedHistoryReadsBack() {
+    for (long seed = 1; seed <= 50; seed++) {
+      List<Step> history = Histories.of(seed, EnumSet.allOf(Ingredient.class));
+      assertThat(
+              Stories.read(history.stream().map(Step::toString).collect(Collectors.joining("; "))))
+          .isEqualTo(history);
+    }
+  }
+
+  static void assertAgrees(String story) {
+    assertThat(firstDifferences(Stories.read(story), (_, _) -> {})).isEmpty();
   }
 
   private static EnumSet<Ingredient> ingredients(String names) {
