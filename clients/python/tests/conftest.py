@@ -1,13 +1,14 @@
 from collections.abc import Iterator
 
 import pytest
-from tallyhall import _scope, _turns
+from tallyhall import _resending, _scope, _turns
 
 
 @pytest.fixture(autouse=True)
 def scopes(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
-    """A crowded machine adds no running report, and no test's resends outlive it."""
+    """A crowded machine adds no running report or copy, and no test's resends outlive it."""
     monkeypatch.setattr(_scope, "REPORT_SECONDS", 600)
+    monkeypatch.setattr(_resending, "COPY_SECONDS", 600)
     yield
     for scope in _scope.unsettled.copy():
         scope.give_up("the test has ended")

@@ -1,8 +1,10 @@
 """What a scope does when answers fail or time passes, from the table that all clients share."""
 
 import json
+import threading
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext
 from types import SimpleNamespace
 from typing import Any
@@ -10,7 +12,8 @@ from typing import Any
 import httpx
 import pytest
 from script import ALLOWED, BUSY, GONE, UNKNOWN, URLS, agree, echo_of, refusal, table, until
-from tallyhall import Client, Refused, Unbilled, _scope, _tally
+from tallyhall import Client, Refused, Unbilled, _resending, _scope, _tally
+from tallyhall._batching.window import MAX_BATCHES_PER_WORKSPACE
 
 NINE = {"tokens": 9}
 ANSWERS: dict[str, dict[str, Any]] = {
@@ -29,8 +32,14 @@ class Node(httpx.MockTransport):
         # Each by what a resend repeats.
         self.calls: dict[object, str] = {}
         self.bills: dict[object, str] = {}
+        self.host_in_use = self.silent_host = ""
+        self.taken_in_silence, self.awake = threading.Semaphore(0), threading.Event()
 
     def _respond(self, request: httpx.Request) -> httpx.Response:
+        self.host_in_use = request.url.host
+        if request.url.host == self.silent_host:
+            self.taken_in_silence.release()
+            self.awake.wait(120)
         body = json.loads(request.content)
         calls = body.get("requests") or [body | {"op": request.url.path.removeprefix("/v1/")}]
         answers = [self._answer(it) | echo_of(it) | {"index": i} for i, it in enumerate(calls)]
@@ -66,6 +75,7 @@ class Steps:
         self._options["owner"] = {"none": None, "empty": ""}.get(owner, owner)
         self._client, self._scope, self._crowd = self._connect(), ExitStack(), ExitStack()
         self._awaited: list[str] = []
+        self._threads, self._end = ThreadPoolExecutor(), self._scope.close
 
     def _connect(self) -> Client:
         return Client(URLS, timeout=self._timeout, transport=self.node)
@@ -85,7 +95,16 @@ class Steps:
             case ["end", status]:
                 refused = pytest.raises(Refused, match=f"status='{status}'")
                 with nullcontext() if status == "committed" else refused:
-                    self._scope.close()
+                    self._end()
+            case ["return"]:
+                self._end = self._threads.submit(self._scope.close).result
+            case ["silence"]:
+                self.node.silent_host = self.node.host_in_use
+                for _ in range(MAX_BATCHES_PER_WORKSPACE):
+                    self._threads.submit(client.release, "w", "other")
+                    assert self.node.taken_in_silence.acquire(timeout=30)
+            case ["wake"]:
+                self.node.awake.set()
             case ["lines", *amounts]:
                 lines = map(json.loads, self._hold.log_lines)
                 assert [str(line["amounts"]["tokens"]) for line in lines] == amounts
@@ -125,6 +144,7 @@ def test_the_table(row: list[str], monkeypatch: pytest.MonkeyPatch) -> None:
     for module in _scope, _tally:
         monkeypatch.setattr(module, "time", clocks)
     monkeypatch.setattr(_scope, "REPORT_SECONDS", 0.2)
+    monkeypatch.setattr(_resending, "COPY_SECONDS", 0.2)
     for step in script.split("; "):
         steps.take(step)
     assert steps.finish() == bills

@@ -5,6 +5,8 @@ const URL_PARTS = /^(https?:\/\/)(?:([^/?#]*)@)?([^@]+)$/;
 const SILENT_MS = 30_000;
 /** A node that has decided a call this lately is working, whatever else it refuses. */
 const WORKING_MS = 1_000;
+/** Requests that were sent before a node fell silent may still wait there for this long. */
+const LINGERING_MS = 3_000;
 const NEVER = Number.NEGATIVE_INFINITY;
 
 /**
@@ -69,19 +71,29 @@ export class Nodes {
     }
   }
 
+  /** The node for the copy of a call whose answer is overdue. */
+  get spare(): string {
+    const best = this.#nextBest;
+    return this.#msSinceSilent(best) < LINGERING_MS ? this.current : best;
+  }
+
   #leave(url: string, evenForSilent: boolean): void {
-    if (url !== this.current) {
-      return;
-    }
-    const forgiven = performance.now() - SILENT_MS;
-    const silentAt = (node: string) => Math.max(this.#silentAt.get(node) ?? NEVER, forgiven);
-    const at = this.urls.indexOf(url);
-    const others = [...this.urls.slice(at + 1), ...this.urls.slice(0, at)];
-    const [best] = others.sort((a, b) => silentAt(a) - silentAt(b));
-    if (best !== undefined && (evenForSilent || silentAt(best) === forgiven)) {
+    const best = url === this.current ? this.#nextBest : url;
+    if (best !== url && (evenForSilent || this.#msSinceSilent(best) === SILENT_MS)) {
       this.current = best;
       this.#probeAt = performance.now() + SILENT_MS;
     }
+  }
+
+  get #nextBest(): string {
+    const [at, now] = [this.urls.indexOf(this.current), performance.now()];
+    const others = [...this.urls.slice(at + 1), ...this.urls.slice(0, at)];
+    others.sort((a, b) => this.#msSinceSilent(b, now) - this.#msSinceSilent(a, now));
+    return others[0] ?? this.current;
+  }
+
+  #msSinceSilent(url: string, now = performance.now()): number {
+    return Math.min(now - (this.#silentAt.get(url) ?? NEVER), SILENT_MS);
   }
 }
 

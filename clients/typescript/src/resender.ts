@@ -5,10 +5,12 @@ import { Nodes } from "./nodes.js";
 import type { ClientOptions } from "./options.js";
 import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
 import { type Call, isDecision, isRead, safeForProxies } from "./request.js";
-import { checkNodeVersion, isNode, isolatesRequests, sendsOnce } from "./runtime.js";
+import { checkNodeVersion, isNode, isolatesRequests, sendsOnce, unrefTimer } from "./runtime.js";
 
 const OPTIONS = ["token", "timeoutMs", "fetch"];
 
+/** Any timeout would be too late for a running report or a short hold, or too early for a far leader. */
+const COPY_MS = 200;
 const FINISH_MS = 2_000;
 const FIRST_PAUSE_MS = 10;
 const MAX_PAUSE_MS = 500;
@@ -59,7 +61,10 @@ export class Resender {
     this.#batcher = isolatesRequests() ? () => new Batcher(nodes, http) : () => shared;
   }
 
-  /** It resends for no longer than `withinMs`, and only while the call `isWanted`. */
+  /**
+   * It resends for no longer than `withinMs`, and only while the call `isWanted`. Such a call keeps
+   * a hold open. Repeats do no harm, so an overdue attempt at it is copied.
+   */
   async send(
     call: Call,
     withinMs = Number.POSITIVE_INFINITY,
@@ -91,6 +96,7 @@ export class Resender {
     for (let backoffMs = FIRST_PAUSE_MS; ; ) {
       const sendBy = deadline - Math.min(leftMs, 3_600_000) * (1 - MAX_SHARE_UNSENT);
       let attempt!: Attempt;
+      const copying = isWanted && unrefTimer(() => this.#batcher().addCopyOf(attempt), COPY_MS);
       const answer = await new Promise<AnyAnswer>((end) => {
         attempt = {
           call: sent,
@@ -106,6 +112,7 @@ export class Resender {
         };
         this.#batcher().add(attempt);
       });
+      clearTimeout(copying);
       timeouts = attempt.timeouts;
       inDoubt = attempt.inDoubt || answer.status === "unknown";
       inDoubt ||= this.#fetchMayResend && mayHideEffect(answer, attempt);

@@ -14,8 +14,8 @@ import { type Bill, logUnbilled, sumOf, unsettled } from "./unbilled.js";
 
 /** Work that has counted and then falls silent for this long, or a time to live, is abandoned. */
 const MIN_IDLE_MS = 60_000;
-/** A kill may lose a second of work, of which some is slack for a late timer and the way there. */
-const REPORT_MS = 900;
+/** A kill may lose a second of work, of which some is slack for a copy, a late timer and the way. */
+const REPORT_MS = 700;
 /** While this many reserves in doubt are followed up, the hold of a further one is left to expire. */
 const MAX_FOLLOW_UPS = 10_000;
 /** If these are all slow, the time to live is shorter than a round trip. */
@@ -218,7 +218,29 @@ export class Scope implements Reservation {
   #end(succeeded: boolean, resendMs?: number): Promise<void> {
     this.#tally.end(succeeded);
     clearTimeout(this.#timer);
-    return this.#settleOrResend(resendMs);
+    if (this.#timer && !this.#tally.releases) {
+      this.#extendUntilSettled(this.#extendAt);
+    }
+    return this.#settleOrResend(resendMs).finally(() => clearTimeout(this.#timer));
+  }
+
+  /** The final report may wait at a silent node for longer than the hold has left. */
+  #extendUntilSettled(extendAt: number): void {
+    const look = () => {
+      const now = performance.now();
+      if (now >= extendAt) {
+        const isWanted = () => this.settlement === undefined;
+        const send = (call: Call) => this.resender.send(call, this.#extensionMs, isWanted);
+        void this.#extend(new Calls(send));
+      }
+      this.#extendUntilSettled(now >= extendAt ? now + this.#extensionMs : extendAt);
+    };
+    this.#timer = unrefTimer(look, Math.min(REPORT_MS, extendAt - performance.now()));
+  }
+
+  /** A silent node must leave time to ask another before the hold expires. */
+  get #extensionMs(): number {
+    return Math.max(this.#ttlMs / 3, 250);
   }
 
   /** The work is not abandoned, nor will it be within `forMs`. */
@@ -267,8 +289,7 @@ export class Scope implements Reservation {
     }
     [this.#askedAt, this.#tally.sent] = [now, totals];
     const isWanted = () => this.#askedAt === now && !this.#tally.hasEnded;
-    // A silent node must leave time to ask another before the hold expires.
-    const calls = this.#calls(Math.max(this.#ttlMs / 3, 250), isWanted);
+    const calls = this.#calls(this.#extensionMs, isWanted);
     const ask = () => (hasNews ? this.#report(totals, calls) : this.#extend(calls));
     let answer = await ask();
     while (isUndecided(answer) && this.#owesExtension && isWanted()) {

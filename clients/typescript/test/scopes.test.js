@@ -14,6 +14,8 @@ import {
 } from "./script.js";
 
 const NINE = { tokens: 9 };
+const URLS = ["http://a.invalid", "http://b.invalid"];
+const BATCHES_PER_WORKSPACE = 4;
 const ANSWERS = {
   busy: BUSY,
   unknown: { ...BUSY, status: "unknown" },
@@ -28,8 +30,13 @@ class Node {
   /** Each by what a resend repeats. */
   calls = new Map();
   bills = new Map();
+  takenInSilence = [];
 
   fetch = async (url, { body }) => {
+    this.hostInUse = new URL(url).host;
+    if (this.hostInUse === this.silentHost) {
+      await new Promise((wake) => this.takenInSilence.push(wake));
+    }
     const sent = JSON.parse(body ?? "{}");
     const lines = (sent.requests ?? [{ ...sent, op: url.split("/").at(-1) }]).map((call, index) => {
       const { workspace, key } = call;
@@ -86,8 +93,7 @@ for (const [name, owner, timeout, script, bills] of table("scopes.csv")) {
       t.after(() => Object.assign(clock, { now }));
     }
     const node = new Node();
-    const connect = () =>
-      clientWithNodesFetch("http://a.invalid", timeout === "short" ? 2_000 : 1e9, node.fetch);
+    const connect = () => clientWithNodesFetch(URLS, timeout === "short" ? 2_000 : 1e9, node.fetch);
     const options = { key: name, owner: owner === "none" ? undefined : owner.replace("empty", "") };
     const [crowd, awaited] = [[], []];
     let [client, scope] = [connect()];
@@ -105,6 +111,20 @@ for (const [name, owner, timeout, script, bills] of table("scopes.csv")) {
       end: async (status) => {
         scope.end();
         assert.equal(await statusOf(scope.ended), status);
+      },
+      return: () => scope.end(),
+      silence: async () => {
+        node.silentHost = node.hostInUse;
+        for (let taken = 1; taken <= BATCHES_PER_WORKSPACE; taken++) {
+          client.release("w", "other");
+          await until(() => node.takenInSilence.length === taken);
+        }
+      },
+      wake: () => {
+        node.silentHost = undefined;
+        for (const wake of node.takenInSilence) {
+          wake();
+        }
       },
       lines: (...amounts) =>
         assert.deepEqual(

@@ -15,6 +15,8 @@ _URL = re.compile(r"(https?://)(?:([^/?#]*)@)?([^@]+)")
 _SILENT_SECONDS = 30.0
 # A node that has decided a call this lately is working, whatever else it refuses.
 _WORKING_SECONDS = 1.0
+# Requests that were sent before a node fell silent may still wait there for this long.
+_LINGERING_SECONDS = 3.0
 
 
 class Nodes:
@@ -69,15 +71,22 @@ class Nodes:
         self._probe_at = now + _SILENT_SECONDS
         return True
 
+    def spare(self, now: float) -> str:
+        """The node for the copy of a call whose answer is overdue."""
+        best = self._next_best(now)
+        return self.current if now - self._silent_at[best] < _LINGERING_SECONDS else best
+
     def _leave(self, url: str, *, even_for_silent: bool) -> None:
-        at = self.urls.index(url)
-        others = self.urls[at + 1 :] + self.urls[:at]
-        if url == self.current and others:
-            forgiven = time.monotonic() - _SILENT_SECONDS
-            best = min(others, key=lambda other: max(self._silent_at[other], forgiven))
-            if even_for_silent or self._silent_at[best] <= forgiven:
-                self.current = best
-                self._probe_at = time.monotonic() + _SILENT_SECONDS
+        now = time.monotonic()
+        best = self._next_best(now)
+        may_go = even_for_silent or now - self._silent_at[best] >= _SILENT_SECONDS
+        if url == self.current != best and may_go:
+            self.current, self._probe_at = best, now + _SILENT_SECONDS
+
+    def _next_best(self, now: float) -> str:
+        at, forgiven = self.urls.index(self.current), now - _SILENT_SECONDS
+        others = self.urls[at + 1 :] + self.urls[:at] or self.urls
+        return min(others, key=lambda other: max(self._silent_at[other], forgiven))
 
 
 def _login_headers(login: str | None) -> dict[str, str]:

@@ -11,6 +11,8 @@ from tallyhall._answers import UNDECIDED, Answer
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
 
+# Any timeout would be too late for a running report or a short hold, or too early for a far leader.
+COPY_SECONDS = 0.2
 _FINISH_SECONDS = 2.0
 _FIRST_PAUSE_SECONDS = 0.01
 _MAX_PAUSE_SECONDS = 0.5
@@ -35,7 +37,10 @@ class Resender:
     def steps(
         self, call: Call, at_most: float = math.inf, is_wanted: Callable[[], bool] | None = None
     ) -> Steps[Answer]:
-        """A call is resent for `at_most` seconds, and only while it `is_wanted`."""
+        """A call is resent for `at_most` seconds, and only while it `is_wanted`.
+
+        Such a call keeps a hold open. Repeats do no harm, so an overdue attempt at it is copied.
+        """
         if call.segments and (problem := call.problem()):
             return Answer("invalid", call.key, problem)
         answer = yield from _resend(call, min(self.timeout, at_most), is_wanted, in_doubt=False)
@@ -57,7 +62,8 @@ def _resend(
     while True:
         send_by = deadline - min(seconds, 3_600) * (1 - _MAX_SHARE_UNSENT)
         headers = _headers(call, ticket)
-        attempt = Attempt(sent, content, headers, send_by, deadline, in_doubt, timeouts)
+        copy_at = time.monotonic() + COPY_SECONDS if is_wanted else None
+        attempt = Attempt(sent, content, headers, send_by, deadline, in_doubt, timeouts, copy_at)
         answer: Answer = yield attempt
         timeouts = attempt.timeouts
         in_doubt = attempt.in_doubt or answer.status == "unknown"

@@ -24,8 +24,8 @@ from tallyhall._turns import Turn
 
 # Work that has counted and then falls silent for this long, or a time to live, is abandoned.
 MIN_IDLE_SECONDS = 60.0
-# A kill may lose a second of work, of which some is slack for a late timer and the way there.
-REPORT_SECONDS = 0.9
+# A kill may lose a second of work, of which some is slack for a copy, a late timer and the way.
+REPORT_SECONDS = 0.7
 LOG = logging.getLogger("tallyhall")
 # While this many reserves in doubt are followed up, the hold of a further one is left to expire.
 _MAX_FOLLOW_UPS = 10_000
@@ -56,6 +56,8 @@ class Scope:
         self.delayed: list[Bill] = []
         self.needs_loop = self._is_kept = self._is_gone = False
         self._reserve, self._ttl = reserve, reserve.body["ttl_ms"] / 1000
+        # A silent node must leave time to ask another before the hold expires.
+        self._extension_seconds = max(self._ttl / 3, _MIN_EXTENSION_SECONDS)
         self._turn = Turn(self.workspace, self.key) if is_resumable else None
         # Asks whether a reserve in doubt made a hold. An owner's next try may be using that.
         self._follow_up = None if is_resumable else reserve
@@ -177,7 +179,7 @@ class Scope:
         while not tally.has_ended:
             yield look_at - time.monotonic()
             if tally.has_ended:
-                return
+                break
             now = time.monotonic()
             with self.lock:
                 is_idle = tally.counts and now >= self._idle_at
@@ -192,6 +194,20 @@ class Scope:
                         return self._leave_if_settled()
             extend_at = self._extend_at if self._extend_at > now else now + self._ttl / 3
             look_at = min(now + REPORT_SECONDS, extend_at)
+        yield from self._extend_until_settled()
+
+    def _extend_until_settled(self) -> Steps[None]:
+        """The final report may wait at a silent node for longer than the hold has left."""
+
+        def is_wanted() -> bool:
+            return self.settlement is None and not self.tally.releases
+
+        extend_at, seconds = self._extend_at, self._extension_seconds
+        while is_wanted() and extend_at < math.inf:
+            if time.monotonic() >= extend_at:
+                extend_at = time.monotonic() + seconds
+                yield from self.resender.steps(self._extension(), seconds, is_wanted)
+            yield min(extend_at - time.monotonic(), REPORT_SECONDS)
 
     def _report_or_extend(self, now: float) -> None:
         """Newer totals wait for no answer, which may be lost. Their report replaces that call."""
@@ -209,11 +225,9 @@ class Scope:
         def is_wanted() -> bool:
             return self._asked_at == now and not self.tally.has_ended
 
-        # A silent node must leave time to ask another before the hold expires.
-        at_most = max(self._ttl / 3, _MIN_EXTENSION_SECONDS)
         while True:
             call = self._extension() if totals == self._reported else self._report(totals)
-            status = (yield from self._ask(call, at_most, is_wanted)).status
+            status = (yield from self._ask(call, self._extension_seconds, is_wanted)).status
             if not (status in UNDECIDED and self._owes_extension and is_wanted()):
                 break
             self._owes_extension = False

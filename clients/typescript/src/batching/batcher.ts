@@ -1,5 +1,5 @@
 import type { Nodes } from "../nodes.js";
-import type { AnyAnswer } from "../replies.js";
+import { type AnyAnswer, isUndecided } from "../replies.js";
 import { isDecision, isFinishOnly, joinKeyOf } from "../request.js";
 import { Batch, type Http, headersFor } from "./batch.js";
 import { type Attempt, drop, Entry } from "./entry.js";
@@ -25,7 +25,9 @@ export class Batcher {
   readonly #single = new Window(1, (entry) => this.#forget(entry));
   /** For calls that get longer, so that no other waits as long on a silent node. */
   readonly #patient = new Window(MAX_BATCH_SIZE, (entry) => this.#forget(entry));
-  readonly #windows = [this.#batched, this.#patient, this.#single];
+  /** For copies, which must not wait behind the batches that a silent node has taken. */
+  readonly #spare = new Window(MAX_BATCH_SIZE, (entry) => this.#forget(entry));
+  readonly #windows = [this.#batched, this.#patient, this.#single, this.#spare];
   /** The latest entry under each key. Of two different requests with one key, one can be joined. */
   readonly #joinable = new Map<string, Entry>();
   readonly #underWay = new Set<Batch>();
@@ -67,8 +69,24 @@ export class Batcher {
     }
   };
 
+  /** Sends it to another node too. A copy that fails leaves it to wait for its own answer. */
+  addCopyOf(original: Attempt): void {
+    const end = (answer: AnyAnswer) => {
+      if (!isUndecided(answer)) {
+        // If it has not left yet, it need not.
+        original.sendBy = 0;
+        original.end(answer);
+      }
+    };
+    if (this.#unsent < MAX_UNSENT) {
+      this.#spare.add(new Entry({ ...original, end }));
+      this.#sweepAt = Math.min(this.#sweepAt, original.sendBy);
+      this.#flushSoon();
+    }
+  }
+
   get #unsent(): number {
-    return this.#batched.unsent + this.#patient.unsent + this.#single.unsent;
+    return this.#batched.unsent + this.#patient.unsent + this.#single.unsent + this.#spare.unsent;
   }
 
   /** After the running code, so that calls made together leave together. */
@@ -94,6 +112,7 @@ export class Batcher {
     const wakeAt = Math.min(
       this.#batched.dueAt,
       this.#patient.dueAt,
+      this.#spare.dueAt,
       needsSweep ? Math.max(this.#sweepAt, this.#noSweepBefore) : Number.POSITIVE_INFINITY,
     );
     clearTimeout(this.#timer);
@@ -103,7 +122,7 @@ export class Batcher {
   };
 
   async #send(window: Window, entries: Entry[]): Promise<void> {
-    const node = this.#nodes.current;
+    const node = window === this.#spare ? this.#nodes.spare : this.#nodes.current;
     const unanswered = new Map<string, number>();
     for (const { workspace } of entries) {
       unanswered.set(workspace, (unanswered.get(workspace) ?? 0) + 1);

@@ -8,7 +8,7 @@ export interface Attempt {
   readonly call: Call;
   readonly content: string | undefined;
   readonly ticket?: string | undefined;
-  readonly sendBy: number;
+  sendBy: number;
   readonly deadline: number;
   /** An earlier try may take effect. Joining another attempt can set it. */
   inDoubt: boolean;

@@ -27,8 +27,8 @@ def growth_after(timeouts: int) -> int:
 
 
 class Batch:
-    def __init__(self, window: Window, entries: list[Entry], nodes: Nodes, now: float) -> None:
-        self.window, self.entries, self.node = window, entries, nodes.current
+    def __init__(self, window: Window, entries: list[Entry], nodes: Nodes, node: str, now: float):
+        self.window, self.entries, self.node = window, entries, node
         self._nodes = nodes
         self.sent_at = now
         self.unanswered = dict(enumerate(entries))

@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections import deque
 
 from tallyhall._answers import Answer
 from tallyhall._batching.batch import Batch, Probe, growth_after
@@ -26,7 +27,10 @@ class Batcher:
         self._batched, self._single = Window(MAX_BATCH_SIZE), Window(1)
         # For calls that get longer, so that no other waits as long on a silent node.
         self._patient = Window(MAX_BATCH_SIZE)
-        self._windows = (self._batched, self._patient, self._single)
+        # For copies, which must not wait behind the batches that a silent node has taken.
+        self._spare = Window(MAX_BATCH_SIZE)
+        self._windows = (self._batched, self._patient, self._single, self._spare)
+        self._to_copy: deque[tuple[float, Attempt]] = deque()
         self._joinable: dict[object, Entry] = {}
         self._under_way: set[Batch] = set()
         self._sweep_at = math.inf
@@ -34,7 +38,9 @@ class Batcher:
 
     @property
     def unsent(self) -> int:
-        return self._batched.unsent + self._patient.unsent + self._single.unsent
+        return (
+            self._batched.unsent + self._patient.unsent + self._single.unsent + self._spare.unsent
+        )
 
     def add(self, attempt: Attempt) -> None:
         call = attempt.call
@@ -50,6 +56,8 @@ class Batcher:
         if self.unsent >= MAX_UNSENT:
             attempt.drop(f"{MAX_UNSENT} calls are waiting in this client")
             return
+        if attempt.copy_at is not None:
+            self._to_copy.append((attempt.copy_at, attempt))
         entry = Entry(attempt)
         if twin and not twin.sent:
             # The original is withdrawn, and its callers get the finish-only answer.
@@ -69,17 +77,20 @@ class Batcher:
             for batch in self._under_way
         )
         sweep_at = max(self._sweep_at, self._no_sweep_before) if needs_sweep else math.inf
-        return min(sweep_at, *(window.due_at() for window in self._windows))
+        copy_at = self._to_copy[0][0] if self._to_copy else math.inf
+        return min(sweep_at, copy_at, *(window.due_at() for window in self._windows))
 
     def take(self) -> Batch | None:
         now = time.monotonic()
+        self._copy_overdue(now)
         expired: list[Entry] = []
         if now >= max(self._sweep_at, self._no_sweep_before):
             self._sweep(now, expired)
         batch = None
         for window in self._windows:
             if entries := window.take(now, expired):
-                batch = Batch(window, entries, self._nodes, now)
+                node = self._nodes.spare(now) if window is self._spare else self._nodes.current
+                batch = Batch(window, entries, self._nodes, node, now)
                 self._under_way.add(batch)
                 break
         for entry in expired:
@@ -117,6 +128,16 @@ class Batcher:
                 self._sweep_at = 0
             else:
                 self._answer(batch, entry, answer)
+
+    def _copy_overdue(self, now: float) -> None:
+        while self._to_copy:
+            copy_at, attempt = self._to_copy[0]
+            if not attempt.waiter.done():
+                if now < copy_at:
+                    return
+                self._spare.add(Entry(attempt.copy()))
+                self._sweep_at = min(self._sweep_at, attempt.send_by)
+            self._to_copy.popleft()
 
     def _answer(self, batch: Batch, entry: Entry, answer: Answer) -> None:
         self._release(batch, entry)

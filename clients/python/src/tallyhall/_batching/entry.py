@@ -27,6 +27,7 @@ class Attempt:
 
     `in_doubt` says that an earlier try may take effect. Joining another attempt can set it.
     `timeouts` counts the call's tries that a node took and did not answer in time.
+    If it has no answer at `copy_at`, a copy goes to another node.
     """
 
     call: Call
@@ -36,6 +37,7 @@ class Attempt:
     deadline: float
     in_doubt: bool
     timeouts: int = 0
+    copy_at: float | None = None
     dropped: bool = False
     joined_after_send: bool = False
     waiter: Waiter = field(init=False)
@@ -54,6 +56,28 @@ class Attempt:
     def end(self, answer: Answer) -> None:
         if not self.waiter.done():
             self.waiter.set_result(answer)
+
+    def copy(self) -> "Attempt":
+        copy = Attempt(self.call, self.content, self.headers, self.send_by, self.deadline, False)
+        copy.waiter = _OnlyIfDecided(self)
+        return copy
+
+
+class _OnlyIfDecided:
+    """A copy that fails leaves the original to wait for its own answer."""
+
+    def __init__(self, original: Attempt) -> None:
+        self._original = original
+
+    def done(self) -> bool:
+        return self._original.waiter.done()
+
+    def set_result(self, answer: Answer) -> None:
+        if answer.status not in UNDECIDED:
+            self._original.end(answer)
+
+    def set_exception(self, _: Exception) -> None:
+        pass
 
 
 class Entry:

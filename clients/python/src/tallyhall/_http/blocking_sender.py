@@ -52,8 +52,8 @@ class BlockingSender:
     def __init__(self, batcher: Batcher, new_line: Callable[[], Line]) -> None:
         self._batcher = batcher
         self._new_line = new_line
-        # A thread that is given None closes its connection and ends.
-        self._idle: list[Inbox[Batch | None]] = []
+        # By node. A thread that is given None closes its connection and ends.
+        self._idle: dict[str, list[Inbox[Batch | None]]] = {}
         self._events: Inbox[Callable[[], object]] = Inbox()
         self._dispatching = threading.Lock()
         self._closed = False
@@ -102,7 +102,7 @@ class BlockingSender:
             event()
         while batch := self._batcher.take():
             try:
-                self._idle.pop().put(batch)
+                self._idle.setdefault(batch.node, []).pop().put(batch)
             except IndexError:
                 if not start_daemon(_THREAD_NAME, partial(self._serve, batch, stays=True)):
                     self._serve(batch, stays=False)
@@ -121,9 +121,9 @@ class BlockingSender:
             if isinstance(error, (TimeoutError, httpx.TimeoutException)):
                 self._close_idle()
             if stays := stays and not self._closed:
-                self._idle.append(inbox)
+                self._idle[batch.node].append(inbox)
             self._post(partial(self._batcher.ended, batch, error))
-            batch = self._next_batch(inbox) if stays else None
+            batch = self._next_batch(inbox, batch.node) if stays else None
         if line:
             line.close()
 
@@ -133,16 +133,17 @@ class BlockingSender:
         else:
             batch.unread += data
 
-    def _next_batch(self, inbox: Inbox[Batch | None]) -> Batch | None:
+    def _next_batch(self, inbox: Inbox[Batch | None], node: str) -> Batch | None:
         if not inbox.wait(MAX_IDLE_SECONDS):
             # If it is no longer listed, it is about to be given something.
             with suppress(ValueError):
-                self._idle.remove(inbox)
+                self._idle[node].remove(inbox)
                 return None
             inbox.wait(math.inf)
         return inbox.items.popleft()
 
     def _close_idle(self) -> None:
-        with suppress(IndexError):
-            while True:
-                self._idle.pop().put(None)
+        for idle in list(self._idle.values()):
+            with suppress(IndexError):
+                while True:
+                    idle.pop().put(None)

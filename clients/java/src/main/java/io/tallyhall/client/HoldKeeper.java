@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The scope waits only for its bills.
 final class HoldKeeper {
-  /** A kill may lose a second of work, of which some is slack for a late timer and the way. */
-  private static final long LOOK_MS = 900;
+  /** A kill may lose a second of work, of which some is slack for a new leader and the way. */
+  private static final long LOOK_MS = 700;
+
+  private static final long MIN_EXTENSION_GAP_MS = 250;
 
   private static final Answer TAKEN =
       new Answer.Conflict(
@@ -218,8 +220,29 @@ final class HoldKeeper {
     awaited = null;
     // The bill's answer is newer than that of any report under way.
     heardAtMs = nowMs() + 1;
+    long dueAtMs = extendAtMs;
     extendAtMs = Long.MAX_VALUE;
-    return biller.bill();
+    CompletableFuture<Void> billed = biller.bill();
+    if (dueAtMs != Long.MAX_VALUE && !tally.failedWithoutWork()) {
+      extendUntil(CompletableFuture.anyOf(billed, biller.stalled), dueAtMs);
+    }
+    return billed;
+  }
+
+  /** The final report may wait at a silent node for longer than the hold has left. */
+  private void extendUntil(CompletableFuture<?> settled, long dueAtMs) {
+    if (settled.isDone()) {
+      return;
+    }
+    long nowMs = nowMs();
+    if (nowMs >= dueAtMs) {
+      client.decideWhile(opener.keepOpen(null), () -> !settled.isDone());
+      extendUntil(settled, nowMs + Math.max(reserve.ttlMs() / 3, MIN_EXTENSION_GAP_MS));
+    } else {
+      long pauseMs = Math.min(dueAtMs - nowMs, LOOK_MS);
+      Future<?> look = client.thread.after(pauseMs, () -> extendUntil(settled, dueAtMs));
+      settled.thenRun(() -> look.cancel(false));
+    }
   }
 
   private void wakeIfOwing() {

@@ -49,6 +49,7 @@ class ScopesTest {
       Decide reserve = Decide.reserve("w", key, tokens(9), 600_000);
       Steps steps =
           new Steps(
+              node,
               node.settings().withTimeout(Duration.ofSeconds(timeout.equals("short") ? 2 : 60)),
               owner.equals("none") ? reserve : reserve.ownedBy(owner.replace("empty", "")));
       for (String step : script.split("; ", -1)) {
@@ -59,10 +60,13 @@ class ScopesTest {
     assertThat(String.join("; ", bills)).isEqualTo(requireNonNullElse(all, ""));
   }
 
-  private Answer answer(Request request) {
+  private @Nullable Answer answer(Request request) {
     Decide call = (Decide) request;
     if (call.workspace().equals("crowd")) {
       return agree(call);
+    } else if (call.key().equals("other") && calls.add(call)) {
+      arrivalsOf("other").release();
+      return null;
     }
     String kind = word(call.op()).replace("report", call.isFinal() ? "final" : "running");
     String name = kind + " " + call.amounts().get("tokens");
@@ -129,12 +133,15 @@ class ScopesTest {
             () -> System.currentTimeMillis() + passedMs.get(),
             0);
     private final List<Scope> crowd = new ArrayList<>();
+    private final ScriptedNode node;
     private final ClientSettings settings;
     private final Decide reserve;
     private TallyhallClient client;
     private @Nullable Scope scope;
+    private @Nullable CompletableFuture<?> otherCall;
 
-    Steps(ClientSettings settings, Decide reserve) {
+    Steps(ScriptedNode node, ClientSettings settings, Decide reserve) {
+      this.node = node;
       this.settings = settings;
       this.reserve = reserve;
       client = new TallyhallClient(settings, clock);
@@ -150,6 +157,13 @@ class ScopesTest {
         }
         case "use" -> requireNonNull(scope).hold.join().use("tokens", Long.parseLong(words[1]));
         case "end" -> assertThat(requireNonNull(scope).end()).isEqualTo(words[1]);
+        case "return" -> requireNonNull(scope).work.complete("committed");
+        case "silence" -> {
+          node.forgetsConnection.set(true);
+          otherCall = client.decideAsync(Decide.release("w", "other"));
+          assertThat(arrivalsOf("other").tryAcquire(30, SECONDS)).isTrue();
+        }
+        case "wake" -> requireNonNull(otherCall).join();
         case "lines" ->
             assertThat(requireNonNull(scope).hold.join().logLines())
                 .map(line -> line.replaceAll(".*\"amounts\":\\{\"tokens\":(\\d+).*", "$1"))
