@@ -119,7 +119,9 @@ test("puts each day in its place, and gives the smallest values one colour", asy
     labels: { model: `m${Math.floor(i / 40)}` },
     amounts: { tokens: (1 + (i % 40)) * (10 - Math.floor(i / 40)) },
   }));
-  await page.route("**/history?by=day&group=mode", (route) => route.fulfill({ json: { history } }));
+  await page.route("**/history?by=day&group=mode", (route) =>
+    route.fulfill({ json: { status: "ok", history } }),
+  );
   await page.getByLabel("Label").fill("mode");
   await see(/^2020-02-09 UTC$/);
   assert.match(await row("(3 more)"), /4,920/);
@@ -254,8 +256,17 @@ test("has nothing off the screen of a phone", async () => {
   await page.setViewportSize(desktop);
 });
 
-test("changes nothing with a token that may only read", async () => {
+test("offers no change to a token that may only read", async () => {
+  const asked = page.waitForResponse("**/console/access?*");
   await useToken(createToken("read"));
+  await (await asked).finished();
+  await see("Allotments by range");
+  assert.equal(await page.getByRole("button", { name: /^(Change|Grant)/ }).count(), 0);
+});
+
+test("changes nothing with that token, even if its scopes could not be read", async () => {
+  await page.route("**/console/access?*", (route) => route.abort(), { times: 1 });
+  await page.reload();
   await press("Change plan");
   await field("Plan").selectOption("free");
   await press("Review");
@@ -264,10 +275,6 @@ test("changes nothing with a token that may only read", async () => {
     "Nothing was changed. This needs a token with the scope “billing”",
   );
   assert.equal((await api("GET", "workspaces/acme")).plan, "pro");
-});
-
-test("offers that token no change", { todo: "no call tells a token its scopes" }, async () => {
-  assert.equal(await page.getByRole("button", { name: "Change plan" }).count(), 0);
 });
 
 test("refunds and changes the plan with a token that may only bill", async () => {

@@ -138,7 +138,9 @@ test("lets a name of one space be clicked, and rounds no hold up to the whole li
 test("counts the nodes that its list shows down, even if they died after the totals", async () => {
   const { nodes } = await api("GET", "admin/nodes");
   nodes[1] = { ...nodes[1], state: "down", replicas: 0 };
-  await page.route("**/v1/admin/nodes", (route) => route.fulfill({ json: { nodes } }));
+  await page.route("**/v1/admin/nodes", (route) =>
+    route.fulfill({ json: { status: "ok", nodes } }),
+  );
   await open("nodes");
   await see("2 of 3");
   assert.equal(await page.locator("tbody td:nth-child(5)").first().innerText(), "?");
@@ -450,8 +452,12 @@ test("stays small with 3,000 nodes and 30,000 ranges", async () => {
     requests_per_s: i === 20_000 ? 0 : i % 977,
     bytes: i,
   }));
-  await page.route("**/v1/admin/nodes", (route) => route.fulfill({ json: { nodes } }));
-  await page.route("**/v1/admin/ranges", (route) => route.fulfill({ json: { ranges } }));
+  await page.route("**/v1/admin/nodes", (route) =>
+    route.fulfill({ json: { status: "ok", nodes } }),
+  );
+  await page.route("**/v1/admin/ranges", (route) =>
+    route.fulfill({ json: { status: "ok", ranges } }),
+  );
 
   await open("nodes");
   await see("The first 100 of 3,000.");

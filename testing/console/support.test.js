@@ -26,7 +26,17 @@ async function reviewGrant(amount, key) {
   await press("Review");
 }
 
+const closingAfter = (status, json) => async (route) => {
+  await route.fulfill({ status, json });
+  await page.locator("dialog button:disabled").first().waitFor({ state: "detached" });
+  assert.match(await shown(), /It is not known whether/);
+  await press("Close");
+};
+
 const LEAVINGS = {
+  "a-proxys-error": closingAfter(502, { message: "Bad Gateway" }),
+  "a-proxys-status": closingAfter(502, { status: "invalid", message: "upstream reply" }),
+  "a-proxys-success": closingAfter(200, { status: "error" }),
   async closing(route) {
     await route.abort();
     await see("It is not known whether");
@@ -68,6 +78,29 @@ for (const [how, leave] of Object.entries(LEAVINGS)) {
     assert.equal(await granted(how), 1_000);
   });
 }
+
+const BY_ADDRESS = { todo: "a browser keeps each address's storage apart" };
+
+test("grants once if a top-up is entered again at another address", BY_ADDRESS, async () => {
+  await visit("elsewhere");
+  await page.route("**/limits/tokens/grants", async (route) => {
+    if (route.request().method() !== "POST") return route.continue();
+    await route.fetch();
+    await route.abort();
+  });
+  await reviewGrant("500");
+  await press("Confirm");
+  await see("It is not known whether");
+  await page.unrouteAll({ behavior: "wait" });
+  // All that differs at another address.
+  await page.evaluate(() => localStorage.clear());
+  await page.reload();
+
+  await reviewGrant("500");
+  await press("Confirm");
+  await see(/granted 500\./i);
+  assert.equal(await granted("elsewhere"), 500);
+});
 
 test("lets an unanswered grant be forgotten, and never resends one of yesterday", async () => {
   await visit("forgetting");
@@ -187,7 +220,7 @@ test("adds up usage beyond 2^53 exactly", async () => {
     amounts: { tokens },
   }));
   await api("PUT", "workspaces/huge", { plan: "pro" });
-  await page.route("**/history?*", (route) => route.fulfill({ json: { history } }));
+  await page.route("**/history?*", (route) => route.fulfill({ json: { status: "ok", history } }));
   await open("workspace?workspace=huge");
   await see("9,007,199,254,740,993 tokens");
 });

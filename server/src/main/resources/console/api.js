@@ -7,6 +7,20 @@ import { clickEnded } from "./patch.js";
 
 /** The server's message for these speaks of charging, which misleads about a read. */
 const UNDECIDED = ["busy", "moving", "unknown"];
+/** Each status of the API, by the first digit of its HTTP code. */
+const STATUSES = new Map([
+  [
+    2,
+    "ok allowed committed released extended found granted reported refunded taken_back".split(" "),
+  ],
+  [
+    4,
+    "denied voided expired conflict mismatch no_limit not_found too_old invalid unauthorized forbidden".split(
+      " ",
+    ),
+  ],
+  [5, UNDECIDED],
+]);
 const MAX_HOLD_PAGES = 10;
 
 /** The call had no answer, or none that decides it. */
@@ -37,7 +51,7 @@ function safeForProxies(path) {
 
 /**
  * Throws with the server's message unless the call succeeds, or has a `tolerated` status.
- * @param {string} path
+ * @param {string} path below `/v1/`, unless it begins with a slash
  * @param {{body?: object, method?: string, headers?: Record<string, string>, tolerated?: string[]}} [options]
  * @returns {Promise<any>}
  */
@@ -46,7 +60,7 @@ export async function call(path, { body, method, headers, tolerated = [] } = {})
   if (token && /[^!-~]/.test(token)) {
     throw new Error("That is not a token: a token has only ASCII letters, digits and signs.");
   }
-  const answer = await fetch(`/v1/${safeForProxies(path)}`, {
+  const answer = await fetch(path.startsWith("/") ? path : `/v1/${safeForProxies(path)}`, {
     method: method ?? (body ? "POST" : "GET"),
     headers: {
       "content-type": "application/json",
@@ -54,9 +68,10 @@ export async function call(path, { body, method, headers, tolerated = [] } = {})
       ...(token ? { authorization: `Bearer ${token}` } : {}),
     },
     body: body && JSON.stringify(body),
+    redirect: "error",
     signal: AbortSignal.timeout(15_000),
   })
-    .then(async (response) => ({ ...(await response.json()), ok: response.ok }))
+    .then(nodesAnswer)
     .catch(() => Promise.reject(new Undecided("This node is not answering.")));
   await clickEnded();
   if (!answer.ok && !tolerated.includes(answer.status)) {
@@ -67,6 +82,18 @@ export async function call(path, { body, method, headers, tolerated = [] } = {})
       : new Error(`${answer.status}: ${answer.message}${advice(answer.message)}`);
   }
   return answer;
+}
+
+/**
+ * A proxy's own reply says nothing of what the node did, even if it is JSON.
+ * @param {Response} response
+ */
+async function nodesAnswer(response) {
+  const body = await response.json();
+  if (!STATUSES.get(Math.floor(response.status / 100))?.includes(body.status)) {
+    throw new Error("not an answer");
+  }
+  return { ...body, ok: response.ok };
 }
 
 function advice(refusal = "") {
@@ -97,6 +124,17 @@ export async function pages(path, field, mostPages, query = {}) {
     cursor = page.next_cursor;
   } while (cursor && ++read < mostPages);
   return { items, more: Boolean(cursor) };
+}
+
+/**
+ * True unless the node says that the token may not.
+ * @param {string} workspace
+ */
+export function mayChange(workspace) {
+  return call(`/console/access?${new URLSearchParams({ workspace })}`).then(
+    (access) => Boolean(access.may_change),
+    () => true,
+  );
 }
 
 /** @param {string} workspace */

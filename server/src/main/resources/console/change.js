@@ -22,7 +22,7 @@ addEventListener("hashchange", () => document.querySelector("dialog")?.close());
 export function changeButton(text, label, prepare) {
   return element(
     "button",
-    { type: "button", ariaLabel: label, onclick: () => open(prepare) },
+    { type: "button", className: "change", ariaLabel: label, onclick: () => open(prepare) },
     text,
   );
 }

@@ -1,5 +1,5 @@
 /** Shows the view that the URL names, refreshes it, and warns when it is stale. */
-import { useToken } from "./api.js";
+import { mayChange, useToken } from "./api.js";
 import { withoutControls } from "./pasted.js";
 import { keyView } from "./views/key.js";
 import { keyspaceView } from "./views/keyspace.js";
@@ -32,6 +32,8 @@ async function show() {
   ]);
   const view = (VIEWS.get(name) ?? nodesView)(new URLSearchParams(parameters));
   document.querySelector("main")?.replaceChildren(view.root);
+  const { workspace } = Object.fromEntries(parameters);
+  const offersChanges = workspace ? mayChange(workspace) : false;
   let updatedAt = "";
   /** @param {string} failure */
   const report = (failure) => {
@@ -53,6 +55,7 @@ async function show() {
       const began = performance.now();
       const overdue = setTimeout(report, OVERDUE_MS, "This node is not answering.");
       try {
+        view.root.classList.toggle("may-change", await offersChanges);
         await view.refresh();
         updatedAt = clock();
         report("");

@@ -5,11 +5,13 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URLConnection;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
@@ -26,12 +28,20 @@ final class ConsoleEndpoints {
     routes.add("GET /", Routes.Guard.PUBLIC, ConsoleEndpoints::redirect);
     routes.add("GET /console", Routes.Guard.PUBLIC, ConsoleEndpoints::redirect);
     routes.add("GET /console/", Routes.Guard.PUBLIC, call -> serve(call, "index.html"));
+    routes.add("GET /console/access?workspace", Routes.Guard.TOKEN, ConsoleEndpoints::tellAccess);
     routes.add(
         "GET /console/{file}", Routes.Guard.PUBLIC, call -> serve(call, call.variable("file")));
     routes.add(
         "GET /console/{folder}/{file}",
         Routes.Guard.PUBLIC,
         call -> serve(call, call.variable("folder") + "/" + call.variable("file")));
+  }
+
+  /** So that the console offers only the changes that its token may make. */
+  private static void tellAccess(HttpCall call) {
+    String workspace = Objects.requireNonNullElse(call.query("workspace"), "");
+    boolean mayChange = call.access().refuse(new Request.TakeTicket(workspace)) == null;
+    call.reply(Responses.ok(Map.of("may_change", mayChange)));
   }
 
   private static void redirect(HttpCall call) {
