@@ -8,6 +8,8 @@
 
 **Fix.** A record without an amount bills 0.
 
-**Cost.** A record that relied on the 1 must now give `hits_addend`. One with a constant amount still bills a denied request.
+**Cost.** A record that relied on the 1 must now give `hits_addend`.
+
+**Left.** A record with a constant amount still bills a denied request. Without a `key` entry no node can fix that, since the call has the same bytes as a served request's, and names no charge. With one, a node could look the charge up first. That was not built, since it doubles each record's calls, and a constant amount can go in the charge itself. `test_a_constant_record_bills_nothing_for_a_denied_request` is expected to fail.
 
 **Tests.** `test_a_record_without_an_amount_bills_nothing`.

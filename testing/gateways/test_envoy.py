@@ -9,6 +9,7 @@ import time
 import zipfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
+from pathlib import Path
 from queue import Queue
 from typing import Any
 
@@ -157,6 +158,20 @@ def test_a_record_without_an_amount_bills_nothing(
     assert cluster.bill(workspace) == 0
 
 
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="a record does not say how its request ended"
+)
+def test_a_constant_record_bills_nothing_for_a_denied_request(
+    cluster: Cluster, workspace: str, envoy: Envoy
+) -> None:
+    too_much = descriptor(101, workspace=workspace, subject="ann", meter="requests")
+    assert envoy.ask(too_much)["overallCode"] == "OVER_LIMIT"
+    envoy.ask(work_of(workspace, 5))
+    until(lambda: cluster.metric("gateway_follow_ups") == 0)
+    if billed := cluster.bill(workspace):
+        pytest.fail(f"{billed} was billed")
+
+
 def test_bad_input_names_its_cause_and_charges_nothing(
     cluster: Cluster, workspace: str, envoy: Envoy
 ) -> None:
@@ -237,6 +252,7 @@ def test_records_outlast_an_outage_with_tokens_in_doubt_and_a_restart(
 
     until(lambda: cluster.metric("gateway_stored_bytes") == 0)
     assert cluster.bill(workspace) == 11
+    assert "calls wait in follow-ups/" in Path(cluster.nodes[0]["log"]).read_text()
 
 
 def test_before_its_own_outage_a_node_serves_while_proxies_notice(

@@ -182,6 +182,29 @@ def test_nginx_bills_nobody_whom_it_turns_away_in_an_outage(cluster: Cluster) ->
     assert cluster.bill("stalled") == codes.count(200)
 
 
+def test_nginx_passes_on_a_charged_request_whose_user_has_left(cluster: Cluster) -> None:
+    user, served = HTTPConnection("127.0.0.1", PROXY_PORT), threading.Event()
+
+    class GateThatOutlastsTheUser(BaseHTTPRequestHandler):
+        def do_HEAD(self) -> None:
+            user.close()
+            self.send_response(200)
+            self.end_headers()
+
+    class Application(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            served.set()
+
+    with serving(GateThatOutlastsTheUser) as gate, serving(Application) as application:
+        gate.socket = cluster.as_a_node().wrap_socket(gate.socket, server_side=True)
+        edits = {f"10.0.0.{node}:7400": f"127.0.0.1:{gate.server_port}" for node in (1, 2, 3)}
+        edits["10.0.1.1:8000"] = f"127.0.0.1:{application.server_port}"
+        with proxy("nginx.conf", cluster, "acme", edits):
+            basic = base64.b64encode(b"ann:secret").decode()
+            user.request("GET", "/", headers={"Authorization": f"Basic {basic}"})
+            until(served.is_set)
+
+
 def test_nginx_passes_over_a_node_that_cannot_decide(cluster: Cluster, workspace: str) -> None:
     with serving(Busy) as busy:
         edits = {"10.0.0.1:7400": f"127.0.0.1:{busy.server_port}"}

@@ -1,24 +1,21 @@
-"""A cluster with TLS, tokens and gRPC ports; the shipped proxies; a webhook receiver.
+"""A cluster with TLS, tokens and gRPC ports.
 
-Ports: HTTP from PORT, gRPC from PORT + 9, then the proxy, the application and the receiver.
+Ports: HTTP from PORT, and gRPC from PORT + 9.
 """
 
-import base64
-import hashlib
 import http.client
 import http.server
 import json
 import os
 import ssl
 import subprocess
-import threading
 import time
 from pathlib import Path
 
-from harness import PORT, SCRATCH, Cluster, eventually, program, require, spawn, tallyhall
+from harness import PORT, SCRATCH, Cluster, program, require, tallyhall
 
 CONTROL = os.environ.get("CONTROL") == "1"
-GRPC, PROXY, APP, HOOK = PORT + 9, PORT + 12, PORT + 14, PORT + 15
+GRPC = PORT + 9
 
 
 def exchange(link, method, path, headers=(), body=None):
@@ -145,73 +142,3 @@ def secured(heap="500m", *flags):
         heap, "--testing", f"--credentials={SCRATCH}/secrets/node", f"--grpc-port={GRPC}", *flags
     )
     return cluster, Api(SCRATCH / "secrets")
-
-
-def serve(port, handle):
-    """handle(headers, body) gives the code of the answer."""
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
-
-        def do_GET(self):
-            code = handle(self.headers, self.rfile.read(int(self.headers.get("Content-Length", 0))))
-            self.send_response(code)
-            self.send_header("Content-Length", "0")
-            self.end_headers()
-
-        do_POST = do_GET
-
-        def log_message(self, *_):
-            pass
-
-    class Server(http.server.ThreadingHTTPServer):
-        request_queue_size = 512
-
-        def handle_error(self, *_):
-            pass
-
-    threading.Thread(target=Server(("127.0.0.1", port), Handler).serve_forever, daemon=True).start()
-
-
-def edited(name, api, token, workspace, users):
-    """A shipped file, with the edits that its first lines ask for."""
-    digest = base64.b64encode(hashlib.sha1(b"pw").digest()).decode()
-    (SCRATCH / "users").write_text("".join(f"{user}:{{SHA}}{digest}\n" for user in users))
-    text = Path("deploy/gateways", name).read_text()
-    edits = {f"10.0.0.{i + 1}:7400": f"127.0.0.1:{PORT + i}" for i in range(3)} | {
-        "tallyhall.internal:7400": f"127.0.0.1:{PORT}",
-        "0.0.0.0:8080": f"127.0.0.1:{PROXY}",
-        "10.0.1.1:8000": f"127.0.0.1:{APP}",
-        "/etc/tallyhall/users": str(SCRATCH / "users"),
-        "/etc/tallyhall/ca.pem": str(api.ca),
-        " acme": f" {workspace}",
-        "YOUR_DECIDE_TOKEN": token,
-    }
-    for old, new in edits.items():
-        text = text.replace(old, new)
-    return text
-
-
-def visit(user="ann", headers=(), port=PROXY, timeout=15):
-    sign_in = ("Authorization", "Basic " + base64.b64encode(f"{user}:pw".encode()).decode())
-    link = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
-    try:
-        return exchange(link, "GET", "/", [sign_in, *headers])
-    finally:
-        link.close()
-
-
-def nginx(api, token, workspace="acme", users=("ann", "bob"), change=lambda text: text):
-    folders = "".join(
-        f"{kind}_temp_path {SCRATCH}/{kind};"
-        for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
-    )
-    (SCRATCH / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid {SCRATCH}/nginx.pid; events {{ worker_connections 4096; }}"
-        f"http {{ access_log off; {folders}\n{change(edited('nginx.conf', api, token, workspace, users))} }}"
-    )
-    process = spawn(
-        [program("nginx", "nginx"), "-e", SCRATCH / "nginx.log", "-c", SCRATCH / "nginx.conf"]
-    )
-    require(eventually(lambda: visit("nobody")[0] == 401, 10), "nginx did not start")
-    return process

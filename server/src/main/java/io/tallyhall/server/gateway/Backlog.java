@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Counts the follow-ups of all a node's threads. It keeps on disk those that do not fit in memory,
- * or are left when the node stops.
+ * or are left when the node stops, and a copy of the others.
  */
 public final class Backlog {
   public static final String FOLDER = "follow-ups";
@@ -39,14 +39,17 @@ public final class Backlog {
   private final long mostOpen;
 
   private final FollowUpFiles files;
+  private final SpareCopies copies;
   private final Queue<FollowUp> unwritten = new LinkedBlockingQueue<>();
   private final Queue<Path> finished = new ConcurrentLinkedQueue<>();
   private volatile long storedBytes;
   private boolean isDiskFailing;
+  private boolean isClosed;
 
   public Backlog(long heapBytes, Path dataFolder) throws IOException {
     mostOpen = heapBytes / HEAP_BYTES_PER_BYTE / FOLLOW_UP_BYTES;
     files = new FollowUpFiles(dataFolder.resolve(FOLDER));
+    copies = new SpareCopies(files, finished::add);
     storedBytes = files.bytes();
   }
 
@@ -60,6 +63,12 @@ public final class Backlog {
 
   boolean hasRoomInMemory() {
     return open.sum() < mostOpen;
+  }
+
+  /** Counts it as open. Returns what to run once it has ended. */
+  Runnable takeIntoMemory(FollowUp followUp) {
+    open.increment();
+    return copies.keep(followUp);
   }
 
   void store(FollowUp followUp) {
@@ -99,6 +108,9 @@ public final class Backlog {
         batch.forEach(_ -> unwritten.remove());
         isDiskFailing = false;
       }
+      if (!isClosed) {
+        copies.write(MOST_PER_FILE);
+      }
     } catch (IOException e) {
       warnOnce(e);
     }
@@ -107,7 +119,18 @@ public final class Backlog {
 
   /** The last flush of the process. */
   public synchronized void close() {
+    isClosed = true;
     flush();
+    if (unwritten.isEmpty()) {
+      // What a stop stores says more exactly which calls may have been billed.
+      copies.dropAll();
+      flush();
+    }
+    if (storedBytes > 0) {
+      log.warn(
+          "Gateways' calls wait in {}/, until this node runs again on release 0.7.0 or later",
+          FOLDER);
+    }
     while (!unwritten.isEmpty()) {
       abandon(unwritten.remove(), "the node stops and cannot store it");
     }

@@ -42,18 +42,29 @@ final class FollowUpFiles {
   }
 
   void write(List<FollowUp> batch) throws IOException {
+    enter(write(batch, SUFFIX));
+  }
+
+  /** For calls that this run is sending, so only a later run reads the file. */
+  Path writeBegun(List<FollowUp> batch) throws IOException {
+    Path file = write(batch, BEGUN_SUFFIX);
+    bytes += Files.size(file) + BLOCK_BYTES;
+    return file;
+  }
+
+  private Path write(List<FollowUp> batch, String suffix) throws IOException {
     if (bytes >= MOST_BYTES) {
       throw new IOException(folder + " has reached its bound of 1 GiB");
     }
     byte[] calls = new ByteWriter().list(batch, FollowUp::write).toArray();
     byte[] checked = new ByteWriter().bytes(calls).fixed64(checksum(calls)).toArray();
-    Path file = DurableFiles.createFolder(folder).resolve(UUID.randomUUID() + SUFFIX);
+    Path file = DurableFiles.createFolder(folder).resolve(UUID.randomUUID() + suffix);
     try {
       DurableFiles.replace(file, Base64.getEncoder().encodeToString(checked));
     } finally {
       Files.deleteIfExists(DurableFiles.draftOf(file));
     }
-    enter(file);
+    return file;
   }
 
   boolean hasUnread() {

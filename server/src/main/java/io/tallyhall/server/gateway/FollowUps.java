@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Finishes, on one I/O thread, the calls whose proxy has stopped waiting. */
 final class FollowUps {
@@ -26,11 +25,11 @@ final class FollowUps {
     FollowUp followUp;
     boolean awaitsAnswer;
     final long untilMs;
+    final boolean cameFromFile;
+    final Runnable dropFromFile;
 
-    /** Null unless a file has it. */
-    final @Nullable Runnable dropFromFile;
-
-    Task(FollowUp followUp, long untilMs, @Nullable Runnable dropFromFile) {
+    Task(FollowUp followUp, long untilMs, boolean cameFromFile, Runnable dropFromFile) {
+      this.cameFromFile = cameFromFile;
       this.followUp = followUp;
       this.untilMs = untilMs;
       this.dropFromFile = dropFromFile;
@@ -53,16 +52,19 @@ final class FollowUps {
   /** Sends it until it is decided. A finish-only charge that turns out allowed is then refunded. */
   void add(FollowUp followUp) {
     if (!stopped && backlog.hasRoomInMemory()) {
-      backlog.open.increment();
-      begin(followUp, null);
+      begin(followUp, false, backlog.takeIntoMemory(followUp));
     } else {
       backlog.store(followUp);
     }
   }
 
   /** For one that the backlog counts as open. */
-  void begin(FollowUp followUp, @Nullable Runnable dropFromFile) {
-    var task = new Task(followUp, cluster.monotonicMs() + PATIENCE_MS, dropFromFile);
+  void resume(FollowUp stored, Runnable dropFromFile) {
+    begin(stored, true, dropFromFile);
+  }
+
+  private void begin(FollowUp followUp, boolean cameFromFile, Runnable dropFromFile) {
+    var task = new Task(followUp, cluster.monotonicMs() + PATIENCE_MS, cameFromFile, dropFromFile);
     open.add(task);
     byWorkspace.computeIfAbsent(followUp.request().workspace(), Line::new).join(task);
   }
@@ -72,7 +74,7 @@ final class FollowUps {
     stopped = true;
     more.forEach(backlog::storeAtStop);
     open.stream()
-        .filter(task -> task.dropFromFile == null)
+        .filter(task -> !task.cameFromFile)
         .forEach(task -> backlog.storeAtStop(task.followUp.inDoubtIf(task.awaitsAnswer)));
   }
 
@@ -138,9 +140,7 @@ final class FollowUps {
     private void end(Task task) {
       open.remove(task);
       backlog.open.decrement();
-      if (task.dropFromFile != null) {
-        task.dropFromFile.run();
-      }
+      task.dropFromFile.run();
       cluster.after(0, this::sendNext);
     }
 

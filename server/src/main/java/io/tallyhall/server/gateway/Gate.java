@@ -130,7 +130,7 @@ public final class Gate {
 
   /** Takes one that {@link Backlog#resume} has handed out. */
   public void resume(FollowUp stored, Runnable ended) {
-    followUps.begin(stored, ended);
+    followUps.resume(stored, ended);
   }
 
   /** Gives every unfinished call to the backlog. None of their charges is called allowed later. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GateTest {
   private static final Amounts ONE = Amounts.of("requests", 1);
@@ -249,6 +250,49 @@ class GateTest {
     assertThat(told).containsExactly(Status.UNKNOWN, Status.UNKNOWN);
     assertThat(answerAll()).containsExactlyInAnyOrder(inDoubt.key(), underWay.key(), record.key());
     assertThat(data.resolve(Backlog.FOLDER)).isEmptyDirectory();
+  }
+
+  @Test
+  void theNextRunFinishesWhatAKillLeaves() throws IOException {
+    Decide inDoubt = charge();
+    cluster.answer(UNKNOWN);
+    cluster.answer(BUSY);
+    Decide record = recordAnswered(BUSY, BUSY);
+    killAfterAFlush();
+
+    assertThat(answerAll()).containsExactlyInAnyOrder(inDoubt.key(), record.key());
+    assertThat(data.resolve(Backlog.FOLDER)).isEmptyDirectory();
+  }
+
+  @Test
+  void aRecordThatAKillLeavesMayHaveBeenBilled() throws IOException {
+    recordAnswered(BUSY, BUSY);
+    killAfterAFlush();
+    backlog.resume(gate::resume);
+
+    assertThat(((Decide) cluster.answer(COMMITTED)).firstSentAtMs()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail("a call is written down only once its first attempts have failed")
+  void theNextRunBillsARecordThatAKillMetUnderWay() throws IOException {
+    Decide record = ask(Kind.RECORD, "acme", null);
+    killAfterAFlush();
+
+    assertThat(answerAll()).containsExactly(record.key());
+  }
+
+  private void killAfterAFlush() throws IOException {
+    backlog.flush();
+    startNode(HEAP_FOR_THREE);
+  }
+
+  @Test
+  void aStopStoresACallOnceThoughItHasACopy() throws IOException {
+    Decide record = recordAnswered(BUSY, BUSY);
+    backlog.flush();
+
+    assertThat(sentByTheNextRun()).containsExactly(record);
   }
 
   @Test
