@@ -31,7 +31,7 @@ The old test sent no signal. `test_a_scope_on_another_thread_leaves_sigterm_to_t
 **Narrowed again.** The guess that blocking around the start "only moves the window" missed that the caller can look before it unblocks. It now passes any pending signal to the main thread first, and that test passes for an idle client too.
 With eight threads that each started one of the client's every millisecond, on two crowded cores, 262 of 900 real SIGTERMs were put off before, and 21 of 3,600 after.
 
-**Still left** is a signal that comes between that look and the unblocking. No system call does both at once, and a client has that gap about once in 30 s at most. No test forces it. These were considered, and not built:
+**Still left** is a signal that comes between that look and the unblocking. No system call does both at once, and a client has that gap about once in 30 s at most. The same test forces it in a case that is expected to fail. These were considered, and not built:
 
 | Option | Why not |
 |---|---|

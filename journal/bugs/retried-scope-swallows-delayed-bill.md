@@ -14,6 +14,7 @@ Taking the turn before the reserve: a caller that cancels a scope and starts the
 
 **Left.** A second try in another process still resumes the hold while the first process owes its bill, and only the higher total is billed.
 The second process cannot tell that from a crash. Only the cluster could add the two, by keeping a total for each try.
+The first process cannot make up the difference, since no answer says how much of the hold's total is its own. The second could bill by records instead, but those would need room beside the hold, and a refund of the key would miss them.
 `test_a_job_that_is_tried_again_in_another_process_is_billed_for_both_tries` shows it, and is expected to fail.
 
 **Cost.** Such a second try is refused. Without the outage it was refused already, since its hold had ended.

@@ -383,9 +383,22 @@ assert ThreadPoolExecutor().submit(work).result() == {{signal.SIGINT}}
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells the main thread by its id")
-@pytest.mark.parametrize("is_idle", [False, True])
+@pytest.mark.parametrize(
+    ("is_idle", "after"),
+    [
+        (False, "threading.Thread.start"),
+        (True, "threading.Thread.start"),
+        pytest.param(
+            True,
+            "signal.sigpending",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="no call both looks and unblocks"
+            ),
+        ),
+    ],
+)
 def test_a_scope_on_another_thread_leaves_sigterm_to_the_main_one(
-    node: Node, is_idle: bool
+    node: Node, is_idle: bool, after: str
 ) -> None:
     """Linux can give a process's signal to a thread that starts another, so this test does.
 
@@ -399,16 +412,17 @@ client, has_woken_by_itself = tallyhall.Client({node.url!r}), threading.Event()
 if {not is_idle}:
     with client.reservation("w", {ONE}):
         pass
-start, takers = threading.Thread.start, []
-def start_and_take_signal(thread):
+step, takers = {after}, []
+def step_and_take_signal(*arguments):
+    result = step(*arguments)
     if threading.current_thread() is caller and not takers:
         takers.append(signal.pthread_kill(caller.ident, signal.SIGTERM))
-    start(thread)
+    return result
 def work():
     while sys._current_frames()[threading.main_thread().ident].f_code.co_name != "sleep":
         time.sleep(0.01)
     time.sleep(0.2)
-    threading.Thread.start = start_and_take_signal
+    {after} = step_and_take_signal
     with client.stream_reservation("w", {ONE}) as hold:
         hold.use("tokens", 1)
         if not takers:
