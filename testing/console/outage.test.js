@@ -26,9 +26,7 @@ async function lose(indexes, atLeast) {
   const lost = ranges.filter((it) => it.replicas.filter((name) => dead.includes(name)).length > 1);
   await open("nodes");
   await see(`${5 - dead.length} of 5`);
-  // A minority of the nodes has no agreed time, so even its ranges with a leader decide nothing.
-  const unavailable = dead.length > 2 ? ranges.length : lost.length;
-  await see(new RegExp(`^${atLeast}${unavailable}unavailable$`));
+  await see(new RegExp(`^${atLeast}${lost.length}unavailable$`));
   assert.equal(await figure("ranges"), `${atLeast}${ranges.length}`);
   return { ranges: ranges.length, lost: lost.length, atLeast };
 }
@@ -52,5 +50,5 @@ test("an outage grows with each dead node, though the directory is lost too", as
 
   const status = spawnSync(LAUNCHER, ["status", "--url", ORIGIN], { encoding: "utf8" });
   assert.equal(status.status, 1);
-  assert.ok(status.stdout.includes(`${three.ranges} (${three.ranges} unavailable`), status.stdout);
+  assert.ok(status.stdout.includes(`${three.ranges} (${three.lost} unavailable`), status.stdout);
 });

@@ -21,14 +21,17 @@ each_proxy = pytest.mark.parametrize("name", ["nginx.conf", "traefik.yaml"])
 
 
 class Echo(BaseHTTPRequestHandler):
+    # One write with a length, since Traefik can cut off a streamed answer to a POST.
+    wbufsize = -1
+
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
-        self.send_response(200)
-        self.end_headers()
         keys = self.headers.get_all("Tallyhall-Key")
-        self.wfile.write(
-            json.dumps({"body": body, "keys": keys, "all": str(self.headers)}).encode()
-        )
+        answer = json.dumps({"body": body, "keys": keys, "all": str(self.headers)}).encode()
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(answer)))
+        self.end_headers()
+        self.wfile.write(answer)
 
 
 class Busy(BaseHTTPRequestHandler):
