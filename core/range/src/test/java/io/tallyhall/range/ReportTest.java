@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReportTest {
   private Rig rig;
@@ -280,6 +281,18 @@ class ReportTest {
     assertUsage(0, 0, 0);
   }
 
+  @Test
+  @ExpectedToFail("A hold has one size on all the limits that admitted it, deleted or not")
+  void aDeletedLimitStopsNoGrowth() {
+    rig = Rig.withLimit(1_000, 1);
+    key = "stream";
+    LimitSpec daily = LimitSpec.of("tokens", PeriodKind.DAY);
+    rig.ask(new Request.PutLimit(SHOP, "daily", daily, 100, null, 0));
+    rig.reserve(key, 10, 60_000);
+    rig.ask(new Request.DeleteLimit(SHOP, "daily", null, 0));
+    assertThat(grow(500)).isTrue();
+  }
+
   private Boolean grow(long size) {
     return ((Answer.Reported) rig.ask(report(1).growingTo(tokens(size)))).grown();
   }
@@ -295,6 +308,15 @@ class ReportTest {
         .isEqualTo("images");
     assertThat(((Answer.Committed) rig.ask(Decide.finalReport(SHOP, "k", both(0, 9)))).billed())
         .isEqualTo(both(0, 9));
+  }
+
+  @Test
+  @ExpectedToFail("Clients record their work only on `released`, and a hold's end never changes")
+  void aReportAndALookupNameTheSameEndOfALapsedHold() {
+    reserve(1_000, 1, 100, 1_000);
+    rig.pass(2_000);
+    rig.ask(Decide.release(SHOP, key));
+    assertThat(((Answer.Conflict) rig.ask(report(50))).hold()).isEqualTo(lookUp().hold().state());
   }
 
   private static Amounts both(long images, long tokens) {
