@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.replication.Groups;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AgreedTimeTest {
   private static final long TWO_DAYS = 2 * 86_400_000L;
@@ -229,6 +231,21 @@ class AgreedTimeTest {
     cluster.run(18_000);
     assertThat(left).allMatch(node -> node.agreedClock().mayStampBy());
     assertThat(left).noneMatch(node -> node.agreedClock().mayForgetBy());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node without the time hands over the directory too",
+      withExceptions = AssertionError.class)
+  void theDirectoryKeepsItsLeaderWhileNobodyHasTheTime() {
+    decideSomething();
+    cluster.nodes.forEach(node -> node.skewMillis = YEAR);
+    long term = cluster.node("n1").host.view(Groups.DIRECTORY).term();
+
+    cluster.run(20_000);
+
+    assertThat(cluster.nodes).noneMatch(node -> node.agreedClock().isKnown());
+    assertThat(cluster.node("n1").host.view(Groups.DIRECTORY).term()).isEqualTo(term);
   }
 
   @Test
