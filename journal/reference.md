@@ -35,9 +35,8 @@ The reference first chose otherwise on these points. Stories showed the ledger's
 - Free size takes over the last grant first, in the oldest span first, and before any overage is repaid. The open span gets the sources that the closed ones leave.
 - A grant that a hold frees takes over in later spans before the freed size does, even if the grant has ended since. That is what those spans would have spent without the hold.
 - A cut closes a span only if it goes below what the size has paid. What a hold gives back goes to the cut before it repays overage.
-- While an older period on the same size has overage, the open span closes before any of that size can come free.
 - A soft hold gets its pledges when a span closes, or when it grows in a closed span. Any cut takes all its live pledges.
-- Once the cap has kept some of a size from rolling over, what holds free later does not roll over either.
+- A period rolls over at most what the balance lacked of the cap at its end, whatever its holds free later.
 - A limit that comes back within its period goes on from the size that it shared, even with `replace`.
 - A subject's override outlasts a plan that changes only whether the limit is soft. A subject's hold has room of its own only while its limit stays hard.
 

@@ -15,9 +15,12 @@ final class Period {
   final Limit limit;
   final long endMs;
   final List<Span> spans = new ArrayList<>();
-  Set<Source> plainGrants = new HashSet<>();
+
+  /** Its plain grants and refunded room, which successors with the same bounds share. */
+  Set<Source> grants = new HashSet<>();
+
   Size size = new Size();
-  Source refundedRoom = new Source(Source.Kind.REFUNDED, "refunded", Step.NEVER, 0);
+  final Source refundedRoom = new Source(Source.Kind.REFUNDED, "refunded", Step.NEVER, 0);
   long billed;
   long refunded;
   boolean hasEnded;
@@ -35,12 +38,13 @@ final class Period {
     this.limit = limit;
     this.endMs = endMs;
     this.credits = credits;
+    grants.add(refundedRoom);
   }
 
   /** The live ones, in the order in which they pay. */
   List<Source> sources() {
-    List<Source> sources = new ArrayList<>(List.of(size, refundedRoom));
-    sources.addAll(plainGrants);
+    List<Source> sources = new ArrayList<>(List.of(size));
+    sources.addAll(grants);
     sources.addAll(credits);
     sources.removeIf(source -> !source.isLive());
     sources.sort(Source.PAYING_ORDER);
@@ -70,6 +74,13 @@ final class Period {
       room += Math.min(available(source), spare);
     }
     return room;
+  }
+
+  /** All that a soft limit holds counts against it, also what has no pledge or is under a cut. */
+  long remaining() {
+    long underCut =
+        limit.terms.soft() ? Math.clamp(-size.free, 0, total(span -> span.pledged(size))) : 0;
+    return Math.max(0, room() - total(Span::debt) - underCut);
   }
 
   long take(Source source, long wanted) {

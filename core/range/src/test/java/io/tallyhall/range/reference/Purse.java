@@ -49,8 +49,6 @@ final class Purse {
       period.spans.add(new Span(this, period, ++spansMade));
     } else if (period.size.isCutIntoBy(limit.terms.size())) {
       closeSpan();
-    } else if (limit.terms.size() > period.size.amount) {
-      keepSizeForDebts();
     }
     if (predecessor != null && !periodOf(predecessor, nowMs).spans.isEmpty()) {
       share(periodOf(predecessor, nowMs), period);
@@ -68,7 +66,7 @@ final class Purse {
     Source grant;
     if (expiresAtMs == null) {
       grant = new Source(Source.Kind.PLAIN_GRANT, key, Step.NEVER, spansMade);
-      requireNonNull(current).plainGrants.add(grant);
+      requireNonNull(current).grants.add(grant);
     } else {
       grant = new Source(Source.Kind.CREDIT, key, expiresAtMs, spansMade);
       credits.add(grant);
@@ -112,6 +110,7 @@ final class Purse {
       if (last.limit.isLive) {
         last.size.balance = rollover;
         last.size.cap = last.limit.terms.rollover();
+        last.size.mostToRoll = last.size.cap - left(rollover);
         enter(last.limit, null, nowMs);
       }
     }
@@ -124,21 +123,6 @@ final class Purse {
         && current.sources().contains(grant)
         && openSpan().parts.keySet().stream().anyMatch(grant::paysBefore)) {
       closeSpan();
-    }
-  }
-
-  /** Keeps the open span from taking size that may come free while an older period owes. */
-  void keepSizeForDebts() {
-    Period now = current;
-    if (now != null
-        && periods.stream()
-            .anyMatch(
-                it ->
-                    !it.equals(now)
-                        && !it.isFinal
-                        && it.size.equals(now.size)
-                        && it.total(Span::overage) > 0)) {
-      keepFree(now.size);
     }
   }
 
@@ -175,7 +159,7 @@ final class Purse {
           period.isFinal);
     }
     if (current != null && current.limit.isLive) {
-      figures.remaining(name, Math.max(0, current.room() - current.total(Span::debt)));
+      figures.remaining(name, current.remaining());
       current.sources().stream()
           .filter(source -> source.kind.compareTo(Source.Kind.PLAIN_GRANT) >= 0)
           .forEach(grant -> figures.left(name, grant.key, left(grant)));
@@ -189,7 +173,7 @@ final class Purse {
   /** A limit that comes back brings what its former size had paid. */
   private static void share(Period from, Period to) {
     if (!to.size.equals(from.size)) {
-      to.yieldPledges(Long.MAX_VALUE);
+
       for (Span span : to.spans) {
         span.giveBack(from.size, -span.part(to.size));
         span.parts.remove(to.size);
@@ -197,9 +181,8 @@ final class Purse {
     }
     to.size = from.size;
     if (from.endMs == to.endMs) {
-      from.plainGrants.addAll(to.plainGrants);
-      to.plainGrants = from.plainGrants;
-      to.refundedRoom = from.refundedRoom;
+      from.grants.addAll(to.grants);
+      to.grants = from.grants;
     }
   }
 

@@ -12,7 +12,13 @@ final class Size extends Source {
   /** The limit's {@code rollover} at that end. */
   long cap;
 
+  /** What the balance then lacked of that. */
+  long mostToRoll;
+
   private long rolled;
+
+  /** What the cap has kept from rolling over. It gets no second chance. */
+  private long lapsed;
 
   Size() {
     super(Kind.SIZE, "size", Step.NEVER, 0);
@@ -28,13 +34,12 @@ final class Size extends Source {
     amount = newAmount;
   }
 
-  /** Once the cap has kept some of it back, no more rolls over. */
   void rollOver(Source into, long saved) {
-    long rolling = Math.max(0, Math.min(free, cap - saved));
+    long rolling = Math.max(0, Math.min(free - lapsed, Math.min(cap - saved, mostToRoll - rolled)));
     free -= rolling;
     rolled += rolling;
     into.free += rolling;
-    cap = free > 0 ? 0 : cap;
+    lapsed = Math.max(0, free);
   }
 
   /** What has rolled over and could still be called back. */

@@ -49,9 +49,6 @@ final class Span implements Tally {
 
   @Override
   public void bill(Job job, long amount) {
-    if (!isOpen()) {
-      purse.keepSizeForDebts();
-    }
     long unused = holds.getOrDefault(job, 0L) - amount;
     holds.remove(job);
     work += amount;
@@ -65,9 +62,6 @@ final class Span implements Tally {
     purse.periodOf(period.limit, nowMs).refunded += amount;
     if (period.hasEnded) {
       return;
-    }
-    if (!isOpen()) {
-      purse.keepSizeForDebts();
     }
     List<Source> order = lastSourceFirst();
     order.sort(Comparator.comparing(source -> source.isTakenBack));
