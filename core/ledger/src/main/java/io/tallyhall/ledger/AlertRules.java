@@ -269,7 +269,7 @@ public final class AlertRules {
       raise(Alert.Type.FIRST_DENIAL, 0, watch.rearmings(), limit, row);
       watch = watch.afterDenialIn(count.sum().deniedIn());
     }
-    if (!count.closed() || (row.remaining() > 0 && hasCreditToHandOn(limit, count.budget()))) {
+    if (!row.closed() || (row.remaining() > 0 && hasCreditToHandOn(limit, count.budget()))) {
       return watch;
     }
     raise(Alert.Type.FINAL, 0, 0, limit, row);

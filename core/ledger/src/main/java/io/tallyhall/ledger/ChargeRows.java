@@ -83,14 +83,14 @@ public final class ChargeRows {
   /** After a charge on one meter, for which the account has been edited. */
   void remember(Account account, Cost cost, long timeMs) {
     int[] limits = account.limitSet().limitsOn(cost);
-    if (!PlainCharge.suits(account, limits)) {
+    if (!PlainCharge.suits(account, limits, timeMs)) {
       return;
     }
     int row = placeFor(account.slot());
     numbers[row + HASH] = account.slot().workspace();
     numbers[row + FROM_MS] = timeMs;
     numbers[row + BEFORE_MS] =
-        Math.min(account.limitSet().creditEnds().soonestMs(), account.changeDueAtMs());
+        Math.min(account.limitSet().creditEnds().soonestMs(), account.order().nextEventMs());
     numbers[row + METER] = cost.meter(0);
     objects[row + FIRST_SHARE] = narrowTo(row, account.touch(limits[0], timeMs));
     Allotment[] others = limits.length == 1 ? NO_SHARES : new Allotment[limits.length - 1];

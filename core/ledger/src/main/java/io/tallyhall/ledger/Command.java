@@ -263,6 +263,7 @@ public sealed interface Command {
           PurgeCommand,
           AlertCommand,
           CreditCommand,
+          WalletCommand,
           PlanCommand {
     void write(ByteWriter out);
   }
@@ -276,19 +277,10 @@ public sealed interface Command {
    * @param period a PUT's current period; null if its leader does not know the time zone
    * @param version1 whether it is a PUT or DELETE of version 1, under which a raise could lower the
    *     cap, and the account remembered even a refusal
-   * @param grounds of a PUT that leaves fields out, as in a {@link WorkspaceCommand}
    */
   record Change(
-      Position home,
-      Request.OnWorkspace request,
-      @Nullable Period period,
-      boolean version1,
-      DenialGrounds grounds)
+      Position home, Request.OnWorkspace request, @Nullable Period period, boolean version1)
       implements OnLimits {
-    public Change(
-        Position home, Request.OnWorkspace request, @Nullable Period period, boolean version1) {
-      this(home, request, period, version1, DenialGrounds.NONE);
-    }
 
     public Change(Position home, Request.OnWorkspace request) {
       this(home, request, null, false);

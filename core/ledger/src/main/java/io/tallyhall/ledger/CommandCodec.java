@@ -5,7 +5,9 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.budget.IdleRun;
 import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.claims.DenialGrounds;
 
 /** Commands as they stand in the log: a {@link Tag}, a position, and their family's fields. */
 public final class CommandCodec {
@@ -52,7 +54,14 @@ public final class CommandCodec {
       case PLAN_APPLIED -> new PlanCommand.Applied(in.string(), in.varint(), in.varint());
       case PURGE_ROWS -> new PurgeCommand(at, in.string());
       case BOOK_GRANTS -> new BookCommand(at, in.string(), Units.read(in));
-      case SETTLE_CREDIT, SETTLE_CREDIT_AS_OF -> CreditCommand.read(tag, at, in);
+      case SETTLE_CREDIT -> CreditCommand.read(at, in);
+      case ADVANCE_WALLETS ->
+          new WalletCommand.Advance(at, in.string(), in.varint(), in.list(IdleRun::read));
+      case COUNT_WALLETS ->
+          new WalletCommand.Counted(
+              at, in.string(), in.list(DenialGrounds.Gathering::read), in.varint());
+      case TAKE_BACK -> new WalletCommand.TakeBack(at, in.string(), in.string(), in.string());
+      case FOLD_WALLETS -> new WalletCommand.Fold(at, in.string(), in.varint());
       case LOOK_FOR_ALERTS -> AlertCommand.Look.read(at, in);
       case FORGET_ALERTS -> AlertCommand.Forget.read(at, in);
       case RESTORE -> Command.Restore.read(in);

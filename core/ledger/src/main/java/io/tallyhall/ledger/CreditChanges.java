@@ -1,7 +1,6 @@
 package io.tallyhall.ledger;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
@@ -17,7 +16,6 @@ import io.tallyhall.ledger.budget.Spending;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * A take-back has begun even then, and comes out {@code DONE} if this command began it.
  */
 final class CreditChanges {
-  private final Ledger ledger;
+  static final Answer ROLLOVER_STAYS =
+      new Answer.Refused(Status.INVALID, "key: what has rolled over cannot be taken back");
+
   private final Accounts accounts;
   private final CreditCommand command;
   private final String key;
@@ -36,93 +36,32 @@ final class CreditChanges {
   CreditChanges(Ledger ledger, Account account, CreditCommand command) {
     this.account = account;
     this.command = command;
-    this.ledger = ledger;
     accounts = ledger.accounts();
     key = command.takeBack();
-    CreditTime asOf = command.asOf();
-    nowMs =
-        asOf == null
-            ? ledger.timeMs()
-            : Math.min(
-                ledger.timeMs(),
-                account
-                    .order()
-                    .creditTimeMs(
-                        command.name(),
-                        ledger.holds().endedThroughMs(command.home(), asOf.timeMs())));
-  }
-
-  /**
-   * Must follow every change of limits. A sole holder moves credit to a new limit in the same step,
-   * or the next change could pass it by.
-   */
-  static void afterChange(Ledger ledger, Account before) {
-    moveFreedCredit(ledger, before);
-    announceOrder(ledger, before);
-  }
-
-  /** Returns the account as it is then. */
-  static Account moveFreedCredit(Ledger ledger, Account before) {
-    Account home = latest(ledger, before);
-    if (home.keepsOrder() && !home.isShared()) {
-      for (Limit live : home.limitSet().live()) {
-        if (home.order().hasFreedCredit(live.name())) {
-          var move =
-              new CreditCommand(home.first(), home.name(), live.name(), "")
-                  .with(CreditTime.UNCHANGED);
-          new CreditChanges(ledger, home, move).settle();
-          home = latest(ledger, home);
-        }
-      }
-    }
-    return home;
-  }
-
-  private static void announceOrder(Ledger ledger, Account before) {
-    Account home = latest(ledger, before);
-    if (ledger.usesFormat7() && !home.order().isAnnounced()) {
-      ledger.accounts().edit(home).order().announce();
-    }
-  }
-
-  private static Account latest(Ledger ledger, Account before) {
-    return requireNonNullElse(ledger.accounts().find(before.slot(), before.name()), before);
+    nowMs = ledger.timeMs();
   }
 
   Outcome apply() {
-    Outcome outcome = settle();
-    announceOrder(ledger, account);
-    return outcome;
-  }
-
-  private Outcome settle() {
     Credit known = account.credits().get(command.name(), key);
     if (known != null && known.isTakenBack()) {
       return answer(known.takenBack(), true);
     } else if (known != null && known.isRollover()) {
-      return new Outcome.Changed(
-          new Answer.Refused(Status.INVALID, "key: what has rolled over cannot be taken back"), 0);
+      return new Outcome.Changed(ROLLOVER_STAYS, 0);
     } else if (!key.isEmpty() && having(key).isEmpty()) {
-      return new Outcome.Changed(
-          new Answer.Refused(
-              Status.NOT_FOUND, "the limit " + command.name() + " has no grant under this key"),
-          0);
-    } else if (!account.credits().withGrants(command.name()).stream().allMatch(this::hasHeirsPeriod)
-        || places().stream().anyMatch(place -> idlePeriodsAfter(place).isEmpty())) {
+      return new Outcome.Changed(noSuchGrant(command.name()), 0);
+    } else if (!account.credits().withGrants(command.name()).stream()
+        .allMatch(this::hasHeirsPeriod)) {
       return Outcome.Plain.NO_PERIOD;
     }
     boolean begins = !key.isEmpty() && (known == null || !known.isBeingTakenBack());
-    if (begins && comesTooEarly()) {
-      return Outcome.Plain.UNSETTLED;
-    } else if (begins) {
-      long atMs = ledger.usesFormat7() ? nowMs : 0;
+    if (begins) {
       account = accounts.edit(account);
       having(key)
           .forEach(
               place ->
                   account
                       .caps()
-                      .adjust(place.budget(), place.spending(0).beginningToTakeBack(key, atMs)));
+                      .adjust(place.budget(), place.spending(0).beginningToTakeBack(key)));
     }
     if (places().isEmpty()) {
       return answer(0, false);
@@ -143,11 +82,9 @@ final class CreditChanges {
     return answer(taken == null ? 0 : taken.takenBack(), !begins);
   }
 
-  /** A sole holder takes a grant back in one step, so every earlier event must have applied. */
-  private boolean comesTooEarly() {
-    return account.keepsOrder()
-        && (account.order().isBehind(command.name(), nowMs)
-            || (!account.isShared() && ledger.holds().hasOverdue(command.home(), nowMs)));
+  static Answer noSuchGrant(String name) {
+    return new Answer.Refused(
+        Status.NOT_FOUND, "the limit " + name + " has no grant under this key");
   }
 
   private List<Place> places() {
@@ -189,7 +126,6 @@ final class CreditChanges {
     places().stream()
         .flatMap(place -> place.credits().entries().stream())
         .filter(credit -> credit.isBeingTakenBack() && ended.contains(credit.key()))
-        .filter(credit -> credit.endsAtMs() <= nowMs)
         .map(Credit::key)
         .distinct()
         .toList()
@@ -214,39 +150,25 @@ final class CreditChanges {
     if (old.credits().entries().stream()
         .noneMatch(it -> it.share() > 0 && it.expiresAtMs() <= fromMs)) {
       Budget next = account.credits().destinationOf(old, nowMs);
-      Handover handover = handover(old, next, idlePeriodsAfter(old).orElseThrow());
-      // What the idle periods roll over was never the old one's, so it cannot call that back.
-      Handover own = command.asOf() == null ? handover : handover(old, next, 0);
-      account.caps().adjust(old.budget(), own.from());
+      Handover handover =
+          Handover.of(
+              old.spending(old.allotment().taken()),
+              idlePeriodsAfter(old),
+              account.peek(next).pool(),
+              !mayGetSomeBack(old),
+              old.allotment().round(),
+              nowMs);
+      account.caps().adjust(old.budget(), handover.from());
       account.caps().adjust(next, handover.to());
     }
   }
 
-  private Handover handover(Place old, Budget next, long idlePeriods) {
-    return Handover.of(
-        old.spending(old.allotment().taken()),
-        idlePeriods,
-        account.peek(next).pool(),
-        !mayGetSomeBack(old),
-        old.allotment().round(),
-        nowMs);
-  }
-
-  /** Empty if the leader has counted another gap than there is now. */
-  private OptionalLong idlePeriodsAfter(Place old) {
+  private long idlePeriodsAfter(Place old) {
     Periods periods = account.periods(old.limit().id());
     long endMs = old.allotment().period().endMs();
-    if (endMs > nowMs || periods.find(endMs) != null || !old.credits().rollover().withGap()) {
-      return OptionalLong.of(0);
-    }
-    Period gap = periods.gapAround(endMs);
-    CreditTime asOf = command.asOf();
-    return asOf == null || !old.limit().live()
-        ? OptionalLong.of(old.limit().spec().periodsIn(Math.min(nowMs, gap.endMs()) - endMs))
-        : asOf.idleRuns().stream()
-            .filter(run -> run.span().equals(gap))
-            .mapToLong(CreditTime.IdleRun::periods)
-            .findAny();
+    return endMs > nowMs || periods.find(endMs) != null
+        ? 0
+        : old.limit().spec().periodsIn(Math.min(nowMs, periods.gapAround(endMs).endMs()) - endMs);
   }
 
   /** From a refund while the period lasts, or from a hold, even one that the census missed. */

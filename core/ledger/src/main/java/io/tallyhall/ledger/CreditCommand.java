@@ -7,7 +7,6 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a limit's ended credit out of its budgets, and moves the rest into its current period.
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param ended the keys of the credit that had ended when the census began
  * @param tallies from a census of a split workspace
  * @param grounds what shows that the budgets with credit lie wholly at home
- * @param asOf null if it applies as of its entry
  */
 public record CreditCommand(
     Position home,
@@ -25,16 +23,11 @@ public record CreditCommand(
     String takeBack,
     List<String> ended,
     List<Tally> tallies,
-    DenialGrounds grounds,
-    @Nullable CreditTime asOf)
+    DenialGrounds grounds)
     implements Command.OfPlans {
   /** With no census, which is all that a workspace in one range needs. */
   public CreditCommand(Position home, String workspace, String name, String takeBack) {
-    this(home, workspace, name, takeBack, List.of(), List.of(), DenialGrounds.NONE, null);
-  }
-
-  public CreditCommand with(CreditTime time) {
-    return new CreditCommand(home, workspace, name, takeBack, ended, tallies, grounds, time);
+    this(home, workspace, name, takeBack, List.of(), List.of(), DenialGrounds.NONE);
   }
 
   /** One budget's usage over all holders. */
@@ -52,17 +45,14 @@ public record CreditCommand(
   @Override
   public void write(ByteWriter out) {
     grounds.write(
-        CommandCodec.start(asOf == null ? Tag.SETTLE_CREDIT : Tag.SETTLE_CREDIT_AS_OF, this, out)
+        CommandCodec.start(Tag.SETTLE_CREDIT, this, out)
             .string(name)
             .string(takeBack)
             .list(ended, (key, to) -> to.string(key))
             .list(tallies, Tally::write));
-    if (asOf != null) {
-      asOf.write(out);
-    }
   }
 
-  static CreditCommand read(Tag tag, Position home, ByteReader in) {
+  static CreditCommand read(Position home, ByteReader in) {
     return new CreditCommand(
         home,
         in.string(),
@@ -70,7 +60,6 @@ public record CreditCommand(
         in.string(),
         in.list(ByteReader::string),
         in.list(Tally::read),
-        DenialGrounds.read(in),
-        tag == Tag.SETTLE_CREDIT ? null : CreditTime.read(in));
+        DenialGrounds.read(in));
   }
 }

@@ -58,22 +58,73 @@ final class Effects {
       Verdict granted,
       long endsByMs) {
     LimitSet limitSet = account.limitSet();
+    if (limitSet.hasWallets() && account.isHome()) {
+      countBesideWallets(account, new Ask(use, limits, timeMs, held, asked, endsByMs), granted);
+      return;
+    }
     for (int i = 0; i < limits.length; i++) {
       int limit = limits[i];
+      long wasHeld = limitSet.amountOn(limit, held);
       Allotment allotment = account.touch(limit, timeMs);
-      long overage = granted.overage(i);
-      LimitKind kind = account.kind(limit);
-      kind.count(
-          allotment, use, limitSet.amountOn(limit, held), limitSet.amountOn(limit, asked), overage);
+      countLine(
+          account,
+          limit,
+          allotment,
+          use,
+          timeMs,
+          wasHeld,
+          limitSet.amountOn(limit, asked),
+          granted.overage(i));
       countInWindow(account, limit, use, limitSet.amountOn(limit, asked), timeMs, endsByMs);
-      if (kind.billed(overage) > 0 && ledger.isUpgraded()) {
-        Debts.add(account, limit, timeMs, overage);
-      }
-      if (use == Use.END_HOLD) {
-        allotment.repay();
-        noteFreedCredit(account);
-      }
       noteForAlerts(account, limit, allotment);
+    }
+  }
+
+  private void countBesideWallets(Account home, Ask ask, Verdict granted) {
+    boolean calledAWallet = false;
+    for (int i = 0; i < ask.lineCount(); i++) {
+      int limit = ask.limit(i);
+      long held = ask.held(home, i);
+      long asked = ask.asked(home, i);
+      long overage = granted.overage(i);
+      Allotment pool = home.touch(limit, ask.timeMs());
+      calledAWallet |=
+          new WalletCalls(ledger, home)
+              .count(
+                  ask,
+                  i,
+                  overage,
+                  () ->
+                      countLine(home, limit, pool, ask.use(), ask.timeMs(), held, asked, overage));
+      countInWindow(home, limit, ask.use(), asked, ask.timeMs(), ask.endsByMs());
+      noteForAlerts(home, limit, pool);
+    }
+    if (calledAWallet) {
+      // It may have changed another period's limit, or turned one final.
+      AlertRules.review(ledger, home);
+    }
+  }
+
+  private void countLine(
+      Account account,
+      int limit,
+      Allotment share,
+      Use use,
+      long timeMs,
+      long held,
+      long asked,
+      long overage) {
+    LimitKind kind = account.kind(limit);
+    kind.count(share, use, held, asked, overage);
+    if (!ledger.usesFormat7()) {
+      share.boundWorkAsFormat6();
+    }
+    if (kind.billed(overage) > 0 && ledger.isUpgraded()) {
+      Debts.add(account, limit, timeMs, overage);
+    }
+    if (use == Use.END_HOLD) {
+      share.repay();
+      noteFreedCredit(account);
     }
   }
 
@@ -96,6 +147,13 @@ final class Effects {
       account
           .kind(line.limit())
           .countClaim(allotment, claim.use(), line.held(), line.asked(), verdict.overage(i));
+      if (!ledger.usesFormat7()) {
+        allotment.boundWorkAsFormat6();
+      }
+      if (claim.talliesOn(account, line.limit())) {
+        allotment.tallyClaim(claim.use(), line.held(), line.asked(), -1);
+      }
+      account.tellWallet(line.limit(), allotment);
       if (claim.use() == Use.END_HOLD) {
         noteFreedCredit(account);
       }
@@ -152,7 +210,12 @@ final class Effects {
   }
 
   /** Before a hold's growth or end is judged. False if it cannot be judged yet. */
-  boolean callBackCredit(Account account, Needs onHold, Evidence evidence) {
+  boolean prepare(Account account, Needs onHold, Evidence evidence) {
+    return new WalletCalls(ledger, account).prepare(onHold)
+        && callBackCredit(account, onHold, evidence);
+  }
+
+  private boolean callBackCredit(Account account, Needs onHold, Evidence evidence) {
     if (!account.hasCredit() || isDeniedAnyway(account, onHold, evidence)) {
       return true;
     }
@@ -167,13 +230,8 @@ final class Effects {
     }
     boolean known = true;
     for (int i = 0; i < onHold.lineCount(); i++) {
-      if (account
-          .kind(onHold.limit(i))
-          .isCovered(onHold.held(account, i), onHold.asked(account, i))) {
-        continue;
-      }
       CallBack.Result result =
-          new CallBack(account, evidence, onHold.callBackTimeMs(account, i, ledger.timeMs()))
+          new CallBack(account, evidence, ledger.timeMs())
               .cover(
                   onHold.limit(i),
                   onHold.timeMs(),

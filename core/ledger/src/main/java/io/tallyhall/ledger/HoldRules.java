@@ -101,8 +101,8 @@ final class HoldRules {
       return Outcome.Plain.UNSETTLED;
     } else if (ClaimCommands.freesGathered(account, hold, work)
         || turns(account).needsAClaim(hold)
-        || (account.hasCredit()
-            && !callBackCredit(account, turns(account).askToEnd(hold, work), proof))) {
+        || ((account.hasCredit() || account.limitSet().hasWallets())
+            && !prepare(account, turns(account).askToEnd(hold, work), proof))) {
       return Outcome.Plain.SHORT;
     } else if (!hold.cost().covers(work)) {
       return commitExcess(account, hold, hold.committed(asked, form), form, proof);
@@ -175,7 +175,7 @@ final class HoldRules {
       return Outcome.Plain.NOT_GROWN;
     }
     Ask ask = hold.askToGrow(size);
-    if (!callBackCredit(account, ask, proof)) {
+    if (!prepare(account, ask, proof)) {
       return Outcome.Plain.SHORT;
     }
     PartyBudgets own = budgetsOf(account, hold);
@@ -190,8 +190,8 @@ final class HoldRules {
     return become(whole(hold).grownTo(size));
   }
 
-  private boolean callBackCredit(Account account, Ask ask, Proof proof) {
-    return effects.callBackCredit(account, ask, ledger.forWork(account, proof));
+  private boolean prepare(Account account, Ask ask, Proof proof) {
+    return effects.prepare(account, ask, ledger.forWork(account, proof));
   }
 
   private void countCoveredEnd(Account account, HoldTerms hold, @Nullable Cost work) {
@@ -203,7 +203,7 @@ final class HoldRules {
         hold.cost(),
         work,
         Verdict.GRANTED,
-        hold.expiresAtMs());
+        account.keepsOrder() ? holds.endOf(hold, ledger.timeMs()) : hold.expiresAtMs());
     if (hold.details() != null) {
       budgetsOf(account, hold).count(hold.askToEnd(work), work);
     }

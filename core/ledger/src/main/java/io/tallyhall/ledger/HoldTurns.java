@@ -7,8 +7,6 @@ import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.limits.Cost;
-import io.tallyhall.ledger.limits.LimitSet;
-import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +26,12 @@ public record HoldTurns(Holds holds, Account account, long nowMs) {
     return account.keepsOrder()
         && account.isShared()
         && (hold.expiresAtMs() <= nowMs
-            || Arrays.stream(hold.limits()).anyMatch(limit -> mayFollowAnEvent(hold, limit)));
+            || account.changeDueAtMs() <= nowMs
+            || awaitsItsWallet(askToEnd(hold, null)));
   }
 
-  private boolean mayFollowAnEvent(HoldTerms hold, int limit) {
-    LimitSet limitSet = account.limitSet();
-    return account.isHome()
-        ? account.order().hasEventBetween(limit, hold.decidedAtMs(), nowMs)
-        : account.changeDueAtMs() <= nowMs
-            || limitSet.hasEndedCredit(limit, nowMs)
-            || (limitSet.limit(limit).spec().extras().rollover() > 0
-                && account.preview(limit, hold.decidedAtMs()).period().endMs() <= nowMs);
+  private boolean awaitsItsWallet(Needs end) {
+    return end.waitsForAWallet(account, nowMs);
   }
 
   /** In a workspace with one holder: whether the hold's end must wait. */
@@ -48,6 +41,7 @@ public record HoldTurns(Holds holds, Account account, long nowMs) {
     }
     Ask end = askToEnd(hold, work);
     return followsAnEvent(end, end.timeMs(), end.endsByMs() - 1)
+        || awaitsItsWallet(end)
         || (end.endsByMs() <= nowMs
             && followsAnotherHold(end, _ -> holds.hasOverdue(hold.position(), end.endsByMs())));
   }
@@ -55,8 +49,7 @@ public record HoldTurns(Holds holds, Account account, long nowMs) {
   /** In a workspace with one holder: whether more than other holds' ends is in its way. */
   public boolean awaitsAnEvent(HoldTerms hold, @Nullable Cost work) {
     Ask end = askToEnd(hold, work);
-    return followsAnEvent(end, end.timeMs(), end.endsByMs() - 1)
-        || followsAnotherHold(end, _ -> false);
+    return followsAnEvent(end, end.timeMs(), end.endsByMs() - 1) || awaitsItsWallet(end);
   }
 
   /** At home: whether the claim must be put off. */
@@ -86,14 +79,12 @@ public record HoldTurns(Holds holds, Account account, long nowMs) {
   }
 
   /**
-   * Until credit has moved, the order of ends changes no total, since what they free repays
-   * overage. After that it decides which budget gets the credit.
+   * Within an open span the order of ends changes no total, since what they free repays overage.
+   * Otherwise it decides which hold gets the credit.
    */
   private boolean followsAnotherHold(Needs end, Predicate<Budget> mayHaveAnEarlierEnd) {
-    for (int line = 0; account.hasCredit() && line < end.lineCount(); line++) {
-      int limit = end.limit(line);
-      if (account.order().rivalsOf(limit, end.timeMs()).stream().anyMatch(mayHaveAnEarlierEnd)
-          || account.order().hasFreedCreditBeside(limit, end.timeMs())) {
+    for (int line = 0; account.limitSet().hasWallets() && line < end.lineCount(); line++) {
+      if (account.order().rivalsOf(end.limit(line)).stream().anyMatch(mayHaveAnEarlierEnd)) {
         return true;
       }
     }

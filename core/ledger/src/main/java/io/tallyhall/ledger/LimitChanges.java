@@ -12,12 +12,15 @@ import io.tallyhall.ledger.budget.Credits;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.budget.ResizeRule;
+import io.tallyhall.ledger.budget.WalletKeeper;
 import io.tallyhall.ledger.limits.FilledPut;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitBounds;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.wallet.Grant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Applies PUTs, DELETEs and grants at a workspace's home. A refused one changes nothing. */
@@ -77,8 +80,7 @@ final class LimitChanges {
     } else if (live != null && live.terms().equals(put.terms()) && !resumesCut(live)) {
       return live.view();
     } else if (account.credits().isOnItsWayTo(put.name(), nowMs)) {
-      lacking = Outcome.Plain.SHORT;
-      return null;
+      return notYet();
     }
     String tooMany = limitSet.refusalToGrow(live == null ? 1 : 0, same == null ? 1 : 0);
     if (tooMany != null) {
@@ -100,17 +102,15 @@ final class LimitChanges {
     if (noRoom != null) {
       return invalid("name: " + noRoom);
     }
-    Limit predecessor = filled.predecessor();
-    if (!account.caps().countedFor(put.terms(), predecessor, nowMs).stream()
-        .allMatch(it -> account.knowsUsage(it.limit(), nowMs, change.grounds().at(nowMs)))) {
-      lacking = Outcome.Plain.SHORT;
-      return null;
-    }
-    Limit limit = editor().put(put.terms(), period);
-    if (predecessor != null) {
-      editor().succeed(predecessor, limit);
-    }
-    return limit.view();
+    Limit predecessor = ledger.usesFormat7() ? filled.predecessor() : null;
+    return wallets().prepare(put.terms(), predecessor)
+        ? editor().put(put.terms(), period, predecessor).view()
+        : notYet();
+  }
+
+  private @Nullable Answer notYet() {
+    lacking = Outcome.Plain.SHORT;
+    return null;
   }
 
   /** The message is stored with the change's key, so an older format keeps its own. */
@@ -127,7 +127,7 @@ final class LimitChanges {
         && account.preview(live.id(), nowMs).pool().hasStoppedShort();
   }
 
-  private Answer delete(Request.DeleteLimit delete) {
+  private @Nullable Answer delete(Request.DeleteLimit delete) {
     Limit live = account.limitSet().live(delete.name());
     if (live == null) {
       return noSuchLimit(delete.name());
@@ -136,16 +136,28 @@ final class LimitChanges {
     if (conflict != null) {
       return conflict;
     }
-    return editor().delete(delete.name()).view();
+    return wallets().prepare(delete.name()) ? editor().delete(delete.name()).view() : notYet();
   }
 
   private @Nullable Answer grant(Request.Grant grant) {
     Credit known = account.credits().get(grant.name(), grant.key());
     if (grant.key().equals(Credit.ROLLOVER_KEY)
-        && (grant.expiresAtMs() != null || !account.credits().of(grant.name()).isEmpty())) {
+        && (grant.expiresAtMs() != null
+            || !account.credits().of(grant.name()).isEmpty()
+            || account.wallets().haveCredit(grant.name()))) {
       return invalid("key: \"rollover\" is kept for the credit that rolls over");
     } else if (known != null) {
       return PastChange.repeatGrant(grant, known.amount(), known.grantedInMs());
+    }
+    Optional<Grant> made =
+        account
+            .wallets()
+            .having(grant.name(), grant.key())
+            .flatMap(it -> it.findGrant(grant.key()));
+    if (made.isPresent()) {
+      return PastChange.ofGrant(
+              made.get().amount(), made.get().expiresAtMs(), made.get().grantedInMs())
+          .answerTo(grant);
     }
     for (Limit namesake : account.limitSet().namesakes(grant.name())) {
       for (Allotment allotment : account.periods(namesake.id()).unpacked()) {
@@ -167,32 +179,48 @@ final class LimitChanges {
     } else if (!account.hasPeriod(live.id(), nowMs)) {
       return null;
     }
+    return wallets().prepareGrant(live) ? grantAnew(live, grant) : notYet();
+  }
+
+  private Answer grantAnew(Limit live, Request.Grant grant) {
+    WalletKeeper keeper = WalletKeeper.of(account, live, ledger.entryTimeMs());
     Pool pool = account.peek(live.id(), nowMs).pool();
     if (pool.capForNewWork() + grant.amount() > Rules.MAX_AMOUNT) {
       return invalid("amount would raise this period's limit above " + Rules.MAX_AMOUNT);
-    } else if (pool.grants().size() >= Pool.MAX_GRANTS) {
+    } else if ((keeper == null ? pool.grants().size() : keeper.plainGrants()) >= Pool.MAX_GRANTS) {
       return invalid("key: a limit may have " + Pool.MAX_GRANTS + " grants in one period");
-    }
-    if (grant.expiresAtMs() == null) {
-      bookEarlierWork(live);
-      edit().caps().grant(live.changed(live.size(), true), grant.key(), grant.amount(), nowMs);
-    } else if (grant.expiresAtMs() <= nowMs) {
+    } else if (grant.expiresAtMs() != null && grant.expiresAtMs() <= nowMs) {
       return invalid("expires_at must lie in the future");
-    } else if (pool.credits().entries().stream().filter(credit -> credit.share() > 0).count()
-        >= Credits.MAX_ENTRIES) {
+    } else if (grant.expiresAtMs() != null
+        && (keeper == null
+                ? pool.credits().entries().stream().filter(credit -> credit.share() > 0).count()
+                : keeper.unspentCredits())
+            >= Credits.MAX_ENTRIES) {
       return invalid(
           "key: a limit may have " + Credits.MAX_ENTRIES + " grants with expires_at at once");
-    } else {
-      bookEarlierWork(live);
-      Budget current = account.budgetAt(live.id(), nowMs);
-      pool = account.peek(current).pool();
-      Credit credit =
-          Credit.of(grant.key(), grant.amount(), grant.expiresAtMs(), current.periodStartMs());
-      edit().define(live.changed(live.size(), true));
-      account.caps().adjust(current, pool.with(pool.credits().plus(List.of(credit))));
     }
-    return new Answer.Granted(
-        grant.amount(), account.budgetAt(live.id(), nowMs).periodStartMs(), false);
+    long periodMs = account.budgetAt(live.id(), nowMs).periodStartMs();
+    if (keeper == null) {
+      grantInFormat6(live, grant);
+    } else {
+      account.define(live.changed(live.size(), true));
+      keeper.grant(new Grant(grant.key(), grant.amount(), grant.expiresAtMs(), periodMs));
+    }
+    return new Answer.Granted(grant.amount(), periodMs, false);
+  }
+
+  private void grantInFormat6(Limit live, Request.Grant grant) {
+    bookEarlierWork(live);
+    if (grant.expiresAtMs() == null) {
+      edit().caps().grant(live.changed(live.size(), true), grant.key(), grant.amount(), nowMs);
+      return;
+    }
+    Budget current = account.budgetAt(live.id(), nowMs);
+    Pool pool = account.peek(current).pool();
+    Credit credit =
+        Credit.of(grant.key(), grant.amount(), grant.expiresAtMs(), current.periodStartMs());
+    edit().define(live.changed(live.size(), true));
+    account.caps().adjust(current, pool.with(pool.credits().plus(List.of(credit))));
   }
 
   /** A split workspace has had a {@link BookCommand} instead. */
@@ -204,6 +232,12 @@ final class LimitChanges {
         && used > own.pool().capOncePaid() - own.pool().granted()) {
       edit().caps().book(account.budgetAt(live.id(), nowMs), used);
     }
+  }
+
+  private WalletChanges wallets() {
+    WalletChanges wallets = new WalletChanges(ledger, account);
+    account = wallets.home();
+    return wallets;
   }
 
   private LimitEditor editor() {

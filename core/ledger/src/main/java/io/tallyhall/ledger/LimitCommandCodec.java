@@ -8,7 +8,6 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +34,7 @@ final class LimitCommandCodec {
       case PUT_OMITTING -> {
         Request.PutLimit put = readPut(false, in);
         Period period = in.optional(Period::read);
-        yield new Command.Change(
-            at, put.omitting(Omitted.read(in)), period, false, DenialGrounds.read(in));
+        yield new Command.Change(at, put.omitting(Omitted.read(in)), period, false);
       }
       case OPEN ->
           new Command.Open(at, in.string(), in.upTo(LimitSet.MAX_LIMITS_EVER), Period.read(in));
@@ -78,7 +76,6 @@ final class LimitCommandCodec {
         }
         if (tag == Tag.PUT_OMITTING) {
           put.omitted().write(out);
-          change.grounds().write(out);
         }
       }
       case Request.DeleteLimit delete -> {

@@ -6,6 +6,8 @@ import io.tallyhall.api.PlanLimit;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.ResizeRule;
+import io.tallyhall.ledger.budget.WalletKeeper;
+import io.tallyhall.ledger.budget.WalletOpener;
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
@@ -29,8 +31,10 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
 
   /**
    * Replaces any other limit of its name. Holders adopt whole limit sets, so none is without both.
+   *
+   * @param predecessor the limit whose current period it goes on from. Home must know that usage.
    */
-  Limit put(PlanLimit put, Period current) {
+  Limit put(PlanLimit put, Period current, @Nullable Limit predecessor) {
     Limit limit =
         account.limitSet().afterPut(put, ChangeRule.of(ledger.usesFormat7()), ledger.timeMs());
     Limit live = account.limitSet().live(put.name());
@@ -42,18 +46,41 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     } else {
       limit = LimitBounds.withRoomInFormat6(account.limitSet(), limit, current, ledger.timeMs());
     }
-    account.caps().resize(stamped(limit), current, rule, ledger.timeMs());
+    WalletKeeper keeper = resize(stamped(limit), current);
     if (!limit.spec().isPooled()) {
       // If it has handed this period's counters on, they come back.
       continueCounters(limit, limit);
     }
+    if (predecessor != null) {
+      succeed(predecessor, limit);
+    }
+    if (keeper != null) {
+      keeper.put(limit, predecessor, ledger.timeMs());
+    }
     return limit;
   }
 
-  /**
-   * Has a limit that was just put go on from the other's current period, whose usage home knows.
-   */
-  void succeed(Limit old, Limit successor) {
+  /** Returns the keeper of the limit's wallet if it has one, which has yet to set its caps. */
+  private @Nullable WalletKeeper resize(Limit limit, Period current) {
+    long nowMs = ledger.timeMs();
+    WalletKeeper keeper = WalletKeeper.of(account, limit, ledger.entryTimeMs());
+    if (keeper == null && (!ledger.usesFormat7() || limit.spec().extras().rollover() == 0)) {
+      account.caps().resize(limit, current, rule, nowMs);
+      if (ledger.usesFormat7() && limit.spec().takesGrants() && account.peek(limit.id(), nowMs).pool().falls()) {
+        // A refund must tell the work that fitted before this cut from the overage after it.
+        new WalletOpener(account, nowMs, ledger.entryTimeMs()).open(limit);
+      }
+      return null;
+    }
+    account.define(limit);
+    if (keeper == null) {
+      keeper = new WalletOpener(account, nowMs, ledger.entryTimeMs()).first(limit);
+    }
+    account.open(limit.id(), current, nowMs, nowMs);
+    return keeper;
+  }
+
+  private void succeed(Limit old, Limit successor) {
     long nowMs = ledger.timeMs();
     if (!account.hasPeriod(old.id(), nowMs)) {
       return;
@@ -63,12 +90,11 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     }
     Budget from = account.budgetAt(old.id(), nowMs);
     Budget to = account.budgetAt(successor.id(), nowMs);
-    boolean samePeriod =
-        ledger.usesFormat7() && account.peek(from).period().hasBoundsOf(account.peek(to).period());
-    if (samePeriod) {
+    if (!ledger.usesFormat7()) {
+      account.caps().takeOver(from, to);
+    } else if (account.peek(from).period().hasBoundsOf(account.peek(to).period())) {
       AlertRules.carryOver(account, from, to);
     }
-    account.caps().takeOver(from, to, ChangeRule.of(ledger.usesFormat7()), samePeriod);
   }
 
   private void continueCounters(Limit old, Limit successor) {
@@ -87,6 +113,10 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     Limit deleted = live.changed(live.size(), false);
     account.define(stamped(deleted));
     account.caps().stopRollover(deleted, ledger.timeMs());
+    WalletKeeper keeper = WalletKeeper.of(account, deleted, ledger.entryTimeMs());
+    if (keeper != null) {
+      keeper.stopRollover();
+    }
     return deleted;
   }
 

@@ -46,7 +46,12 @@ final class RecordedChange {
     Position recordAt = PastChange.positionOf(request);
     boolean isGrant = request instanceof Request.Grant;
     if (recordAt != null && (!isGrant || isNewGrant(answer))) {
-      PastChange past = new PastChange(changeId, answer);
+      PastChange past =
+          ledger.usesFormat7()
+                  && request instanceof Request.Grant grant
+                  && answer instanceof Answer.Granted made
+              ? PastChange.ofGrant(made.amount(), grant.expiresAtMs(), made.periodStartMs())
+              : new PastChange(changeId, answer);
       if (!isGrant && (alwaysRemembered || after.limitSet().version() != limitSetVersion)) {
         ledger.accounts().edit(after).remember(List.of(past));
       }

@@ -76,18 +76,33 @@ public final class Refunds {
     Claim.Refund work = refund.work();
     return new PendingClaim(
         refund.position(),
-        new Claim(Claim.Kind.REFUND, timeMs, 0, lines, work),
+        new Claim(Claim.Kind.REFUND, timeMs, 0, lines, work, account.limitSet().hasWallets()),
         new KeyRecord.Refund(
             timeMs, work.billedAtMs(), work.cost(), refund.whole(), refund.isNamedByItsKey()),
         refund.details());
   }
 
-  static void giveRoomBack(Account home, Claim claim, Claim.Refund work) {
+  /** False if a wallet is not yet ready for it. */
+  static boolean prepare(Ledger ledger, Account home, Claim claim, Claim.Refund work) {
+    boolean isReady = true;
+    for (Claim.Line line : claim.lines()) {
+      if (work.in(home.limitSet().limit(line.limit()), line.period()).room() > 0) {
+        isReady &= new WalletCalls(ledger, home).prepareRefund(line, claim.timeMs());
+      }
+    }
+    return isReady;
+  }
+
+  static void giveRoomBack(Ledger ledger, Account home, Claim claim, Claim.Refund work) {
     for (Claim.Line line : claim.lines()) {
       Limit limit = home.limitSet().limit(line.limit());
-      long room = work.in(limit, line.period()).room();
-      if (room > 0 && limit.spec().isPooled()) {
-        home.caps().giveBack(limit, room, claim.timeMs());
+      for (Claim.Bill bill : work.on(limit)) {
+        long room = line.period().contains(bill.timeMs()) ? bill.cost().on(limit.meter()) : 0;
+        if (room > 0
+            && limit.spec().isPooled()
+            && !new WalletCalls(ledger, home).refund(limit.id(), bill.timeMs(), room)) {
+          home.caps().giveBack(limit, room, claim.timeMs());
+        }
       }
     }
   }

@@ -48,7 +48,6 @@ enum Tag {
   GRANT_CREDIT(52),
   SETTLE_CREDIT(53),
   BOOK_GRANTS(54),
-  SETTLE_CREDIT_AS_OF(55),
   /** A prefix to a command on a new key. */
   DETAILS(34),
   BIND(35),
@@ -58,7 +57,11 @@ enum Tag {
   OVERRIDE(38),
   LOOK_FOR_ALERTS(58),
   FORGET_ALERTS(59),
-  REFUND(56);
+  REFUND(56),
+  ADVANCE_WALLETS(90),
+  COUNT_WALLETS(91),
+  TAKE_BACK(92),
+  FOLD_WALLETS(93);
 
   private static final @Nullable Tag[] BY_CODE = new Tag[256];
 

@@ -16,6 +16,8 @@ import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Transition;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link WorkspaceCommand}: all of it, or nothing. */
@@ -98,7 +100,8 @@ final class WorkspaceChanges {
         hasWaited && account.isShared()
             ? account.order().unsettledBy(transition, nowMs)
             : List.of();
-    if (hasWaited ? !hasItsTurn(unsettled) : account.order().isBehind(transition, nowMs)) {
+    if ((hasWaited ? !hasItsTurn(unsettled) : account.changeDueAtMs() <= nowMs)
+        || !prepareWallets(transition)) {
       lacking = Outcome.Plain.SHORT;
       return null;
     }
@@ -107,8 +110,9 @@ final class WorkspaceChanges {
       if (currentPeriod(put) == null) {
         return null;
       } else if (account.credits().isOnItsWayTo(put.name(), nowMs)
-          || !account.caps().countedFor(put, continued, nowMs).stream()
-              .allMatch(this::knowsUsage)) {
+          || (!ledger.usesFormat7()
+              && !account.caps().countedFor(put, continued, nowMs).stream()
+                  .allMatch(this::knowsUsage))) {
         lacking = Outcome.Plain.SHORT;
         return null;
       }
@@ -120,6 +124,7 @@ final class WorkspaceChanges {
       unsettled.forEach(this::endCut);
       if (transition.settings().life().isDeleted()) {
         account.caps().endCredit(nowMs);
+        new WalletChanges(ledger, account).endAllCredit();
       }
     }
     return transition.settings().view();
@@ -127,7 +132,7 @@ final class WorkspaceChanges {
 
   /** In a split workspace, the leader gives grounds only once the earlier holds have ended. */
   private boolean hasItsTurn(List<Budget> unsettled) {
-    return account.order().namesWithDueCredit(nowMs).isEmpty()
+    return account.wallets().dueAtMs() > nowMs
         && unsettled.stream().allMatch(this::knowsUsage)
         && (account.isShared() || ledger.holds().endedThroughMs(command.home(), nowMs) == nowMs);
   }
@@ -142,10 +147,26 @@ final class WorkspaceChanges {
   }
 
   private void put(PlanLimit put, @Nullable Limit continued) {
-    Limit limit = editor().put(put, requireNonNull(currentPeriod(put)));
-    if (continued != null) {
-      editor().succeed(continued, limit);
+    editor().put(put, requireNonNull(currentPeriod(put)), continued);
+  }
+
+  /** It asks for all that they lack at once. */
+  private boolean prepareWallets(Transition transition) {
+    WalletChanges wallets = new WalletChanges(ledger, account);
+    account = wallets.home();
+    boolean areReady = true;
+    for (PlanLimit put : transition.puts()) {
+      areReady &= wallets.prepare(put, transition.continuedBy(put));
     }
+    Set<String> ending = new TreeSet<>(transition.deletes());
+    if (transition.settings().life().isDeleted()) {
+      LimitSet limitSet = account.limitSet();
+      limitSet.wallets().forEach(mark -> ending.add(limitSet.limit(mark.limit()).name()));
+    }
+    for (String name : ending) {
+      areReady &= wallets.prepare(name);
+    }
+    return areReady;
   }
 
   private @Nullable Period currentPeriod(PlanLimit put) {

@@ -106,6 +106,11 @@ abstract class TurnScheduler implements LeaderContext {
   }
 
   @Override
+  public void nextMillisecond(Runnable task) {
+    node.timers().after(1, () -> soon(task));
+  }
+
+  @Override
   public boolean tryStart(int startedInTurn, int weight) {
     claimants += startedInTurn == 0 ? 1 : 0;
     // A hot range may use what its quiet neighbours leave, and they are still sure of their

@@ -109,14 +109,21 @@ class AcrossPeriodsTest {
   private Limit live = limits.getFirst();
   private Random random;
 
+  /**
+   * A counter cannot tell what a cut below the usage leaves of a grant, so a run has one or the
+   * other.
+   */
+  private boolean grants;
+
   static IntStream seeds() {
-    return IntStream.range(0, 20);
+    return IntStream.range(0, 40);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void everyFigureMatches(int seed) {
-    random = new Random(seed);
+    random = new Random(seed / 2);
+    grants = seed % 2 == 0;
     skip(0);
     put(live);
     for (int step = 0; step < 400; step++) {
@@ -188,6 +195,9 @@ class AcrossPeriodsTest {
   }
 
   private void grant(String key) {
+    if (!grants) {
+      return;
+    }
     boolean replayed = grantPeriods.putIfAbsent(key, live.startOf(rig.millis())) != null;
     now().granted += replayed ? 0 : 25;
 
@@ -206,6 +216,7 @@ class AcrossPeriodsTest {
     live = limit;
     Counter counter = now();
     counter.fitted = counter.used();
+    size = grants ? Math.max(size, Math.min(counter.size, counter.used() + counter.held)) : size;
     counter.size = size;
     limit.sizeFrom.put(limit.startOf(rig.millis()) + limit.lengthMs, size);
     LimitSpec spec = LimitSpec.of("tokens", limit.kind);

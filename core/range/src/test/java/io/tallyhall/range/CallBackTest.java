@@ -126,7 +126,7 @@ class CallBackTest {
   }
 
   @Test
-  void creditReachesAPeriodThatOnlyAHolderWithTheOldPlanBegan() {
+  void creditReachesAPeriodThatOnlyACutOffHolderBegan() {
     Rig rig = with1000OfCredit("soft", 4);
     rig.skipTo(Rig.START_MS + HOUR_MS - 1_000);
     rig.charge(rig.keyIn(2), 100);
@@ -137,6 +137,8 @@ class CallBackTest {
     assertThat(rig.charge(rig.keyIn(2), 400).status()).isEqualTo(Status.ALLOWED);
     rig.delivers = _ -> true;
     rig.pass(1_000);
+    PlansTest.decided(rig, new Request.PutLimit(SHOP, "tokens", HARD, 100, null, 0).replacing());
+
     assertThat(usageAt(rig, rig.millis()))
         .extracting("soft", "limit", "used", "overage")
         .containsExactly(tuple(true, 400L, 400L, 0L), tuple(false, 800L, 0L, 0L));

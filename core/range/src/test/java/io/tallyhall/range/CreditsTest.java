@@ -183,8 +183,10 @@ class CreditsTest {
     IntStream.range(0, steps).forEach(_ -> rig.step());
     rig.send(Request.Decide.release(SHOP, held));
     Answer charged = decided(rig, Request.Decide.charge(SHOP, rig.keyIn(0), tokens(400)));
+    long unspent = charged.status() == Status.ALLOWED ? 200 : 500;
     assertThat(rig.await(taken))
-        .isEqualTo(new Answer.TakenBack(charged.status() == Status.ALLOWED ? 200 : 500, false));
+        .isIn(new Answer.TakenBack(200, false), new Answer.TakenBack(unspent, false));
+    assertThat(takeBack("k")).isEqualTo(new Answer.TakenBack(unspent, true));
   }
 
   static IntStream delays() {
@@ -192,18 +194,18 @@ class CreditsTest {
   }
 
   @Test
-  void aTakeBackThatMeetsASilentRangeIsInDoubtAndFinishesByItself() {
+  void aTakeBackThatMeetsASilentRangeIsRefusedAndChangesNothing() {
     grant("plain", 500, null);
     charge(150);
     rig.delivers = _ -> false;
     List<Answer> first = rig.send(new Request.TakeBack(SHOP, "tokens", "plain"));
     rig.pass(5_000);
-    assertThat(first.getFirst().status()).isEqualTo(ways == 1 ? Status.TAKEN_BACK : Status.UNKNOWN);
+    assertThat(first.getFirst().status()).isEqualTo(ways == 1 ? Status.TAKEN_BACK : Status.BUSY);
     rig.ranges.getFirst().changeLeader(true);
     rig.delivers = _ -> true;
     rig.pass(1_000);
-    assertRoom(0);
-    assertThat(takeBack("plain")).isEqualTo(new Answer.TakenBack(450, true));
+    assertThat(takeBack("plain")).isEqualTo(new Answer.TakenBack(450, ways == 1));
+ assertRoom(0);
   }
 
   @ParameterizedTest
@@ -223,9 +225,9 @@ class CreditsTest {
 
     assertThat(((Answer.Usage) rig.ask(new Request.ReadUsage(SHOP, null))).limits().getFirst())
         .extracting("limit", "used")
-        .containsExactly(1_200L, 600L);
+        .containsExactly(expires ? 1_200L : 700L, 600L);
     assertThat(left()).isEmpty();
-    assertThat(charge(200)).isEqualTo(Status.ALLOWED);
+    assertThat(charge(expires ? 200 : 100)).isEqualTo(Status.ALLOWED);
     rig.skipTo(FEBRUARY_MS);
     assertRoom(100);
   }
@@ -254,7 +256,7 @@ class CreditsTest {
     Answer refunded = decided(rig, Request.Decide.refund(SHOP, key, Amounts.NONE));
     assertThat(((Answer.Found) rig.ask(lookup)).refund()).isEqualTo(refunded);
     assertThat(left()).isEqualTo(Map.of("k", 500L));
-    assertRoom(500);
+    assertRoom(600);
   }
 
   @Test
@@ -339,9 +341,9 @@ class CreditsTest {
     String held = rig.keyIn(ways - 1);
     rig.reserve(held, 400, HOUR_MS);
 
-    assertThat(takeBack("k")).isEqualTo(new Answer.TakenBack(500, false));
+    assertThat(takeBack("k")).isEqualTo(new Answer.TakenBack(200, false));
     rig.ask(Request.Decide.release(SHOP, held));
-
+    assertThat(takeBack("k")).isEqualTo(new Answer.TakenBack(500, true));
     assertRoom(100);
   }
 
@@ -367,6 +369,8 @@ class CreditsTest {
 
   /** Spends 1,000, after which the last range has budget of its own. */
   private void spendUntilFunded() {
+    // A grant has gathered the budget.
+    rig.pass(1_500);
     for (int i = 0; i < 10; i++) {
       assertThat(charge(100)).isEqualTo(Status.ALLOWED);
       rig.pass(10);

@@ -56,18 +56,20 @@ class CutTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
-  void aGrantOrRaiseLiftsOnlyWhereItWillLand(int ways) {
+  void aGrantGivesRoomAtOnceButARaiseLiftsOnlyWhereTheCutWillLand(int ways) {
     Rig rig = Rig.withLimit(1_000, ways);
     String held = hold(rig, ways - 1, 500, HOUR_MS);
     rig.put("tokens", 100);
     rig.ask(new Request.Grant(SHOP, "tokens", "paid", 200));
     rig.put("tokens", 150);
-    assertFigures(rig, 500, 0, 500, 0);
-    assertThat(rig.usage().falling()).isEqualTo(150);
+    assertFigures(rig, 700, 0, 500, 0);
+    assertThat(rig.usage().remaining()).isEqualTo(200);
+    assertThat(rig.charge(rig.keyIn(ways - 1), 200).status()).isEqualTo(Status.ALLOWED);
+    assertThat(rig.usage().falling()).isEqualTo(350);
     assertThat(rig.charge(rig.keyIn(ways - 1), 1).status()).isEqualTo(Status.DENIED);
 
     rig.ask(Request.Decide.release(SHOP, held));
-    assertFigures(rig, 350, 0, 0, 0);
+    assertFigures(rig, 350, 200, 0, 0);
   }
 
   @Test

@@ -70,6 +70,8 @@ class EscrowTest {
     assertThat(rig.charge(rig.keyIn(2), 1).status()).isEqualTo(Status.DENIED);
 
     Request grant = new Request.Grant(SHOP, "tokens", "top-up", 5);
+    assertThat(rig.ask(grant).status()).as("it cannot count the usage").isEqualTo(Status.BUSY);
+    rig.delivers = _ -> rig.balance(0).minted() == 100;
     assertThat(rig.ask(grant).status()).isEqualTo(Status.UNKNOWN);
     assertThat(rig.ask(grant).status())
         .as("a replay waits for the holders too")

@@ -101,6 +101,13 @@ final class PlainModel {
     };
   }
 
+  boolean cutsBelowUsage(Request request) {
+    return request instanceof Request.PutLimit put
+        && ever.get(List.of(put.name(), put.spec())) instanceof Counter counter
+        && put.size() < counter.size
+        && (counter.held > 0 || put.size() < counter.used);
+  }
+
   static String describe(Answer answer) {
     return switch (answer) {
       case Answer.Committed committed ->

@@ -209,8 +209,8 @@ class PlansTest {
   void aClaimThatANewAnchorOvertakesCountsOnTheNewLimit() {
     Rig rig = onFree(2);
     put(rig, EDIT.onPlan("pro"));
-    assertThat(rig.ask(WorkspaceChange.put(SHOP, anchoredOn(10), 0)).status())
-        .isEqualTo(Status.BUSY);
+    // This gathers the budget, so that the next change need not wait.
+    put(rig, anchoredOn(9));
     rig.pass(20);
 
     Request charge = Request.Decide.charge(SHOP, rig.keyIn(1), tokens(1_000));

@@ -166,7 +166,7 @@ class RefundsTest {
   }
 
   @Test
-  void workThatWasReportedAcrossAReplacementIsRefundedOnTheHoldsLimit() {
+  void workThatWasReportedAcrossAReplacementIsRefundedWhereItWasBilled() {
     start(100, 1);
     rig.reserve("stream", 10, 1_000);
     rig.ask(Request.Decide.finalReport(SHOP, "stream", tokens(6)));
@@ -177,7 +177,7 @@ class RefundsTest {
 
     refund("stream", Amounts.NONE);
 
-    assertThat(rows()).extracting(LimitUsage::refunded).containsExactly(9L, 0L);
+    assertThat(rows()).extracting(LimitUsage::refunded).containsExactly(6L, 3L);
   }
 
   @ParameterizedTest

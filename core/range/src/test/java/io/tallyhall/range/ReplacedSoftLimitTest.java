@@ -80,20 +80,20 @@ class ReplacedSoftLimitTest {
   void creditThatItsHoldsGaveBackCanBeSpentAtOnce(int range) {
     Rig rig = justAfterHoldsGaveCreditBack();
 
-    assertThat(rig.charge(rig.keyIn(range), 4_900).status()).isEqualTo(Status.ALLOWED);
+    assertThat(rig.charge(rig.keyIn(range), 5_400).status()).isEqualTo(Status.ALLOWED);
     assertThat(rig.charge(rig.keyIn(range), 101).status()).isEqualTo(Status.DENIED);
     rig.assertSound();
   }
 
   @Test
   void aCheckSeesThatCreditAtOnce() {
-    assertThat(justAfterHoldsGaveCreditBack().ask(Decide.check(SHOP, tokens(4_900))).status())
+    assertThat(justAfterHoldsGaveCreditBack().ask(Decide.check(SHOP, tokens(5_400))).status())
         .isEqualTo(Status.ALLOWED);
   }
 
   @Test
   void aReadSeesThatCreditAtOnce() {
-    assertThat(justAfterHoldsGaveCreditBack().usage().limit()).isEqualTo(5_000);
+    assertThat(justAfterHoldsGaveCreditBack().usage().limit()).isEqualTo(5_500);
   }
 
   @ParameterizedTest

@@ -137,14 +137,14 @@ class RolloverTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, 600, 0, 100", "false, 500, 0, 0", "false, 530, 0, 30", "false, 600, 60, 40",
+    "false, 600, 0, 100", "false, 500, 0, 100", "false, 30, 0, 30", "false, 600, 60, 40",
     "true, 600, 0, 100", "true, 500, 0, 0", "true, 530, 0, 30", "true, 600, 60, 40"
   })
   void creditThatEndedBeforeARefundDoesNotRollOver(
       boolean expires, long refunded, long chargedAgain, long rolled) {
     String key = spend500OfCreditThatThenEnds(expires);
     decided(rig, Request.Decide.refund(SHOP, key, tokens(refunded)));
-    assertThat(limit()).isEqualTo(600 + refunded);
+    assertThat(limit()).isEqualTo(600 + (expires ? refunded : Math.min(refunded, 100)));
     charge(chargedAgain);
     begin(2);
     assertThat(limit()).isEqualTo(100 + rolled);

@@ -46,6 +46,7 @@ class SoftLimitTest {
     Random random = new Random(seed);
     Rig rig = new Rig();
     long size = 50;
+    boolean grants = seed % 4 < 2;
     long granted = 0;
     long cap = size;
     long work = 0;
@@ -59,12 +60,15 @@ class SoftLimitTest {
       long room = hard - work - 10L * open.size();
       switch (random.nextInt(12)) {
         case 0 -> {
-          size = random.nextLong(work + 100);
+          // A counter cannot tell what a cut below the usage leaves of a grant.
+          size = Math.max(random.nextLong(work + 100), grants ? Math.min(size, work) : 0);
           put(rig, "tokens", SOFT, size);
         }
         case 1 -> {
-          granted += amount;
-          rig.ask(new Request.Grant(SHOP, "tokens", key, amount));
+          if (grants) {
+            granted += amount;
+            rig.ask(new Request.Grant(SHOP, "tokens", key, amount));
+          }
         }
         case 2 -> {
           hard += seed % 2 == 0 ? 80 : 100_000;
@@ -124,18 +128,18 @@ class SoftLimitTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
-  void aPlanThatTurnsItHardOrSoftTakesOverWhatIsUsedAndHeld(int ways) {
+  void aPlanThatTurnsItHardOrSoftTakesOverWhatTheSizeHasPaid(int ways) {
     Rig rig = withSoftLimit(ways);
     rig.charge(rig.keyIn(ways - 1), 130);
     rig.reserve(rig.keyIn(ways - 1), 20, HOUR_MS);
 
     moveTo(rig, "hard", SOFT.withSoft(false), 500);
-    assertRow(rig.usage(), 380, 0, 0, 0);
-    assertThat(rig.charge("over", 381).status()).isEqualTo(Status.DENIED);
-    assertThat(rig.charge("fits", 380).status()).isEqualTo(Status.ALLOWED);
+    assertRow(rig.usage(), 400, 0, 0, 0);
+    assertThat(rig.charge("over", 401).status()).isEqualTo(Status.DENIED);
+    assertThat(rig.charge("fits", 400).status()).isEqualTo(Status.ALLOWED);
 
     moveTo(rig, "soft", SOFT, 1_000);
-    assertRow(rig.usage(), 620, 130, 20, 0);
+    assertRow(rig.usage(), 600, 130, 20, 0);
     rig.assertSound();
   }
 

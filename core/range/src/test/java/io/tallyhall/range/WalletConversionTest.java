@@ -5,7 +5,6 @@ import static io.tallyhall.range.PlansTest.HOUR_MS;
 import static io.tallyhall.range.PlansTest.decided;
 import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
@@ -20,20 +19,9 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Allotment;
-import io.tallyhall.ledger.budget.Standing;
-import io.tallyhall.ledger.budget.WalletConversion;
-import io.tallyhall.ledger.limits.CounterKey;
-import io.tallyhall.ledger.limits.Limit;
-import io.tallyhall.ledger.wallet.Balance;
-import io.tallyhall.ledger.wallet.Grant;
-import io.tallyhall.ledger.wallet.Reading;
-import io.tallyhall.ledger.wallet.Usage;
-import io.tallyhall.ledger.wallet.Wallet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -61,26 +49,29 @@ class WalletConversionTest {
   }
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 100));
+    return IntStream.range(0, Integer.getInteger("seeds", 400));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void noBillBalanceOrRoomChanges(int seed) {
     var random = new SplittableRandom(seed);
+    if (seed % 2 == 1) {
+      rig.split(3);
+      rig.settle();
+    }
     List<Object> story = new ArrayList<>();
-    for (int step = 0; step < 60; step++) {
-      if (random.nextInt(8) == 0) {
-        rig.skipTo(rig.millis() + HOUR_MS / 2);
-        story.add("half an hour");
-      }
-      Request request = randomCall(random, step);
-      story.add("%n%s: %s".formatted(request, decided(rig, request).status()));
-      try {
-        assertConvertsUnchanged();
-      } catch (AssertionError | RuntimeException e) {
-        throw new AssertionError(story.toString(), e);
-      }
+    int steps = random.nextInt(5, 60);
+    for (int step = 0; step < steps; step++) {
+      takeStep(random, step, story);
+    }
+    try {
+      assertConvertsUnchanged();
+      // The keys from before it must still settle.
+      IntStream.range(steps, steps + 20).forEach(step -> takeStep(random, step, story));
+      rig.assertSound();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(story.toString(), e);
     }
   }
 
@@ -88,34 +79,45 @@ class WalletConversionTest {
   void anOldHoldStillCallsBackWhatItsPeriodLent() {
     decided(rig, new Request.Grant(SHOP, LIMIT, "paid", 500, Answer.NEVER));
     rig.reserve("held", 10, TTL_MS);
-    CounterKey first = current();
     rig.skipTo(Rig.START_MS + HOUR_MS);
     decided(rig, new Request.Grant(SHOP, LIMIT, "later", 500, Answer.NEVER));
-
-    Wallet wallet = assertConvertsUnchanged();
-    wallet.count(first, 0, Usage.ofHoldsEnd(10, 1_000), 2);
-
-    assertThat(wallet.reading(first)).isEqualTo(new Reading(900, 900, 0, 100, true));
-    assertThat(left(wallet)).isEqualTo(Map.of("later", 500L));
+    assertConvertsUnchanged();
+    decided(rig, Decide.commit(SHOP, "held", tokens(1_000)));
+    assertThat(rows().getFirst())
+        .extracting("limit", "used", "overage", "closed")
+        .containsExactly(900L, 900L, 100L, true);
+    assertThat(left()).isEqualTo(Map.of("later", 500L));
   }
 
   @Test
   void anOldKeysRefundGivesItsCreditBack() {
     decided(rig, new Request.Grant(SHOP, LIMIT, "paid", 500, Answer.NEVER));
     rig.charge("job", 900);
-
-    Wallet wallet = assertConvertsUnchanged();
-    wallet.grant(new Grant("promo", 500, Rig.START_MS + HOUR_MS, Rig.START_MS), 2);
-    wallet.count(current(), 2, Usage.ofWork(500), 3);
-    wallet.refund(current(), 0, 500, 3);
-
-    assertThat(left(wallet)).isEqualTo(Map.of("paid", 500L));
+    assertConvertsUnchanged();
+    decided(rig, new Request.Grant(SHOP, LIMIT, "promo", 500, Rig.START_MS + HOUR_MS));
+    rig.charge("other", 500);
+    decided(rig, Decide.refund(SHOP, "job", tokens(500)));
+    assertThat(left()).isEqualTo(Map.of("paid", 500L));
   }
 
   @Test
-  void creditThatIsDueToEndMustEndFirst() {
+  void eventsThatAreDueAtTheUpgradeKeepTheirOrder() {
     decided(rig, new Request.Grant(SHOP, LIMIT, "trial", 500, Rig.START_MS + HOUR_MS / 2));
-    assertThat(convertedAt(Rig.START_MS + HOUR_MS / 2)).isEmpty();
+    rig.reserve("stream", 10, HOUR_MS / 4);
+    rig.charge("job", 390);
+    rig.clusterFormat = 7;
+    rig.skipTo(Rig.START_MS + 2 * HOUR_MS);
+    assertThat(left()).isEqualTo(Map.of("rollover", 410L));
+  }
+
+  private void takeStep(SplittableRandom random, int step, List<Object> story) {
+    if (random.nextInt(8) == 0) {
+      rig.pass(50);
+ rig.skipTo(rig.millis() + HOUR_MS / 2);
+      story.add("half an hour");
+    }
+    Request request = randomCall(random, step);
+    story.add("%n%s: %s".formatted(request, decided(rig, request).status()));
   }
 
   private Request randomCall(SplittableRandom random, int step) {
@@ -140,63 +142,34 @@ class WalletConversionTest {
     };
   }
 
-  private Wallet assertConvertsUnchanged() {
-    LimitUsage usage = rig.usage();
-    var listed = (Answer.Balances) decided(rig, new Request.ListGrants(SHOP, LIMIT));
-    Wallet wallet = convertedAt(rig.millis()).orElseThrow().copy();
-    Map<String, Long> before =
-        listed.grants().stream()
-            .collect(Collectors.toMap(Answer.Balance::key, Answer.Balance::left));
-    long calledBack = assertSameWork(wallet);
-    assertThat(sum(left(wallet)) + calledBack).isEqualTo(sum(before));
-    assertThat(wallet.reading(current()).limit() + calledBack).isEqualTo(usage.limit());
-    if (calledBack == 0) {
-      assertThat(left(wallet)).isEqualTo(before);
+  private void assertConvertsUnchanged() {
+    rig.pass(100);
+    List<List<Object>> bills = rows().stream().map(WalletConversionTest::figures).toList();
+    Map<String, Long> balances = left();
+    rig.clusterFormat = 7;
+    decided(rig, new Request.TakeBack(SHOP, LIMIT, "unknown"));
+    rig.pass(100);
+    assertThat(account().credits().withGrants(LIMIT)).isEmpty();
+    assertThat(left()).isEqualTo(balances);
+    assertThat(rows()).map(WalletConversionTest::figures).isEqualTo(bills);
+  }
+
+  private static List<Object> figures(LimitUsage row) {
+    return List.of(
+        row.limit(), row.used(), row.held(), row.overage(), row.refunded(), row.closed());
+  }
+
+  private List<LimitUsage> rows() {
+    List<LimitUsage> rows = new ArrayList<>();
+    for (long atMs = Rig.START_MS; atMs <= rig.millis(); atMs += HOUR_MS) {
+      rows.addAll(((Answer.Usage) decided(rig, new Request.ReadUsage(SHOP, atMs, true))).limits());
     }
-    return wallet;
+    return rows;
   }
 
-  /** Returns the overage that lent credit has paid. Format 6 called it back only once. */
-  private long assertSameWork(Wallet wallet) {
-    long calledBack = 0;
-    for (Limit limit : account().limitSet().limits()) {
-      for (Allotment pool : account().periods(limit.id()).all()) {
-        if (pool.period().endMs() > rig.millis() || pool.counters().openHolds() > 0) {
-          Standing was =
-              account().kind(limit.id()).read(pool.pool().cap(), pool.counters(), pool.repaid());
-          Reading is = wallet.reading(new CounterKey(limit.id(), pool.period().endMs()));
-          long paid = is.used() - was.used();
-          assertThat(paid).isBetween(0L, pool.pool().credits().isLending() ? was.overage() : 0);
-          assertThat(is)
-              .extracting("held", "overage")
-              .containsExactly(was.held(), was.overage() - paid);
-          calledBack += paid;
-        }
-      }
-    }
-    return calledBack;
-  }
-
-  private static long sum(Map<String, Long> balances) {
-    return balances.values().stream().mapToLong(Long::longValue).sum();
-  }
-
-  private Optional<Wallet> convertedAt(long nowMs) {
-    Account home = account();
-    return new WalletConversion(home, budget -> home.peek(budget).counters(), nowMs).of(live(), 1);
-  }
-
-  private static Map<String, Long> left(Wallet wallet) {
-    return wallet.balances().stream()
-        .collect(Collectors.toMap(it -> it.grant().key(), Balance::left));
-  }
-
-  private CounterKey current() {
-    return new CounterKey(live().id(), account().peek(live().id(), rig.millis()).period().endMs());
-  }
-
-  private Limit live() {
-    return requireNonNull(account().limitSet().live(LIMIT));
+  private Map<String, Long> left() {
+    return ((Answer.Balances) decided(rig, new Request.ListGrants(SHOP, LIMIT)))
+        .grants().stream().collect(Collectors.toMap(Answer.Balance::key, Answer.Balance::left));
   }
 
   private Account account() {

@@ -5,7 +5,9 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.limits.LimitSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -17,6 +19,7 @@ public final class AccountCodec {
   private static final int HAS_ABSORBED = 64;
   private static final int HAS_ALERTS = 8;
   private static final int IS_PURGING = 16;
+  private static final int HAS_WALLETS = 32;
 
   private AccountCodec() {}
 
@@ -28,6 +31,7 @@ public final class AccountCodec {
     account.holder().write(out);
     out.u8(
         (account.shared ? SHARED : 0)
+            | (account.purses.isEmpty() ? 0 : HAS_WALLETS)
             | (account.unpurgedFrom() == null ? 0 : IS_PURGING)
             | (account.absorbed.count() == 0 ? 0 : HAS_ABSORBED)
             | (account.lags.spans().isEmpty() ? 0 : HAS_LAGS)
@@ -51,6 +55,10 @@ public final class AccountCodec {
     if (!account.alerts().isEmpty()) {
       account.alerts().write(pieces);
     }
+    if (!account.purses.isEmpty()) {
+      pieces.get().varint(account.purses.size());
+      account.purses.forEach(purse -> purse.write(pieces));
+    }
   }
 
   public static Account read(Supplier<ByteReader> pieces, long nowMs) {
@@ -65,7 +73,7 @@ public final class AccountCodec {
       Supplier<ByteReader> pieces, Function<ByteReader, Allotment> readAllotment, long nowMs) {
     ByteReader in = pieces.get();
     Account account = new Account(in.string(), Position.read(in), HolderName.read(in), false);
-    int flags = in.upTo(SHARED | HAS_LAGS | HAS_ALERTS | HAS_ABSORBED | IS_PURGING);
+    int flags = in.upTo(SHARED | HAS_LAGS | HAS_ALERTS | HAS_ABSORBED | IS_PURGING | HAS_WALLETS);
     account.shared = (flags & SHARED) != 0;
     account.lags = (flags & HAS_LAGS) == 0 ? AdoptionLags.NONE : AdoptionLags.read(in);
     account.absorbed =
@@ -82,6 +90,13 @@ public final class AccountCodec {
         limit -> Periods.read(account.limitSet.limit(limit).spec(), pieces, readAllotment, nowMs));
     account.remember(pieces.get().list(PastChange::read));
     account.setAlerts((flags & HAS_ALERTS) == 0 ? Alerts.NONE : Alerts.read(pieces));
+    if ((flags & HAS_WALLETS) != 0) {
+      List<Purse> purses = new ArrayList<>();
+      for (int left = pieces.get().upTo(LimitSet.MAX_LIMITS_EVER); left > 0; left--) {
+        purses.add(Purse.read(pieces, account.periodsByLimit.length));
+      }
+      account.purses = List.copyOf(purses);
+    }
     return account;
   }
 }

@@ -23,6 +23,9 @@ public final class AccountShares {
                 ? parent.touch(limit.id(), stored.period().startMs())
                 : stored;
         allotment.gatherIfInArrears();
+        if (allotment.peekTally().stage == Tally.Stage.EACH_CALL) {
+          allotment.askForCount();
+        }
         // The child may inherit holds of an ended period or a deleted limit, and must not end them
         // alone.
         if (allotment.isGathered() || (limit.live() && allotment.period().endMs() > nowMs)) {

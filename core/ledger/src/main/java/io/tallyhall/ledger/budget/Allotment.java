@@ -5,6 +5,7 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.wallet.Usage;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One holder's share of one budget. Its methods are the only ways in which budget moves. */
 public final class Allotment {
@@ -19,6 +21,7 @@ public final class Allotment {
   private static final long DEBT_FOLLOWS = 1L << 62;
 
   private static final long ELSEWHERE_FOLLOWS = 1L << 61;
+  private static final long TALLY_FOLLOWS = 1L << 60;
 
   private final Period period;
   private NavigableMap<HolderName, TransferTotals> links = Collections.emptyNavigableMap();
@@ -33,6 +36,7 @@ public final class Allotment {
   /** Of a soft budget. At home, what the other holders have told it. At those, minus that. */
   private SoftUsage elsewhere = SoftUsage.NONE;
 
+  private @Nullable Tally tally;
   private long free;
   private long used;
   private long held;
@@ -153,7 +157,12 @@ public final class Allotment {
   }
 
   void addOverage(long amount) {
-    overage = BudgetCounters.addOverage(overage, amount);
+    overage = Math.min(overage + amount, soft ? BudgetCounters.MOST_SOFT_WORK : Rules.MAX_AMOUNT);
+  }
+
+  /** Before cluster format 7, this must follow whatever adds work to a soft budget. */
+  public void boundWorkAsFormat6() {
+    overage = Math.min(overage, Rules.MAX_AMOUNT);
   }
 
   /** At home: the holders' overage comes to at least {@code total}. */
@@ -186,7 +195,83 @@ public final class Allotment {
 
   /** What a hold frees must pay the arrears, and work beyond one may call back what is lent. */
   public boolean mustStayGathered() {
-    return arrears() > 0 || pool.credits().isLending();
+    return arrears() > 0 || pool.credits().isLending() || (tally != null && tally.keepsGathered());
+  }
+
+  /** Ready to be changed. */
+  Tally tally() {
+    if (tally == null) {
+      tally = new Tally();
+    }
+    return tally;
+  }
+
+  Tally peekTally() {
+    return tally == null ? Tally.NONE : tally;
+  }
+
+  void dropTally() {
+    tally = null;
+  }
+
+  /** At home, all the usage that it knows. Elsewhere, what home has not been told. */
+  Usage talliedUsage() {
+    return new Usage(work(), held, openHolds).plus(peekTally().told);
+  }
+
+  /** For a claim that home grants, and with a {@code sign} of -1 when its holder copies that. */
+  public void tallyClaim(Use use, long wasHeld, long asked, int sign) {
+    long holds = use == Use.HOLD ? 1 : use == Use.END_HOLD ? -1 : 0;
+    SoftUsage change = SoftUsage.of(use, wasHeld, asked);
+    noteTold(new Usage(sign * change.work(), sign * change.held(), sign * holds));
+  }
+
+  private void noteTold(Usage more) {
+    if (!more.equals(Usage.NONE)) {
+      tally().told = tally().told.plus(more);
+    }
+  }
+
+  /** Away from home, for a limit with a wallet. From now on it decides nothing alone. */
+  void tellUsageIfGathered(HolderName home) {
+    Usage untold = talliedUsage();
+    if (isGathered() && !untold.equals(Usage.NONE)) {
+      setLink(home, link(home).giving(TransferTotals.asTransfer(untold)));
+      noteTold(Usage.NONE.minus(untold));
+    }
+  }
+
+  /** At home: begins a round in which every holder tells its usage, unless there is one. */
+  void askForCount() {
+    if (tally().count == Tally.Count.UNASKED) {
+      tally().count = Tally.Count.AWAITED;
+      round += isGathered() ? 2 : 1;
+    }
+  }
+
+  /**
+   * At home: takes its figures from its wallet. Unless the cap rises, no other holder may have any
+   * of it.
+   */
+  void conform(long size, long cap, long refundedRoom, long unpaid) {
+    long covered = soft ? Math.min(debt, cap) : Math.max(0, debt - unpaid);
+    free += cap - pool.cap() - (covered - repaid);
+    repaid = covered;
+    setPool(new Pool(size, cap, 0, 0, false, Map.of(), Adjustments.NONE.refunding(refundedRoom)));
+    if (free < 0) {
+      throw new AssertionError("a wallet leaves %d free in %s".formatted(free, period));
+    }
+  }
+
+  /** At home: adds what its wallet will pay for the call that is being counted. */
+  void advance(long amount) {
+    free += amount;
+    setPool(pool.with(pool.cap() + amount, 0));
+  }
+
+  /** At home, once a wallet has them. */
+  void dropGrants() {
+    setPool(pool.withGrants(Map.of()).with(Credits.NONE));
   }
 
   /** The kind is not stored with it. */
@@ -254,8 +339,11 @@ public final class Allotment {
   }
 
   public void enterRound(long newRound) {
-    if (newRound % 2 == 1 || !mustStayGathered()) {
-      round = Math.max(round, newRound);
+    if (newRound > round && (newRound % 2 == 1 || !mustStayGathered())) {
+      round = newRound;
+      if (tally != null && tally.count == Tally.Count.COMPLETE) {
+        tally.count = Tally.Count.UNASKED;
+      }
     }
   }
 
@@ -297,7 +385,9 @@ public final class Allotment {
     }
   }
 
-  private void takeIn(BigInteger transfers) {
+  private void takeIn(BigInteger all) {
+    noteTold(TransferTotals.usageIn(all));
+    BigInteger transfers = TransferTotals.withoutUsage(all);
     if (soft) {
       noteElsewhere(SoftUsage.ofTransfers(transfers));
     } else {
@@ -443,6 +533,7 @@ public final class Allotment {
     free += share.free + theirs.dueFrom(own.given());
     takeIn(own.unreceived(theirs.given()));
     noteElsewhere(share.elsewhere);
+    noteTold(share.peekTally().told);
     used += share.used;
     held += share.held;
     openHolds += share.openHolds;
@@ -465,6 +556,7 @@ public final class Allotment {
     copy.debt = debt;
     copy.repaid = repaid;
     copy.elsewhere = elsewhere;
+    copy.tally = tally == null ? null : tally.copy();
     return copy;
   }
 
@@ -479,7 +571,11 @@ public final class Allotment {
           link.getValue().write(to);
         });
     boolean hasElsewhere = !elsewhere.equals(SoftUsage.NONE);
-    out.varint(round | (debt == 0 ? 0 : DEBT_FOLLOWS) | (hasElsewhere ? ELSEWHERE_FOLLOWS : 0));
+    out.varint(
+        round
+            | (debt == 0 ? 0 : DEBT_FOLLOWS)
+            | (hasElsewhere ? ELSEWHERE_FOLLOWS : 0)
+            | (tally == null ? 0 : TALLY_FOLLOWS));
     out.varint(claimsPaid);
     if (debt != 0) {
       out.varint(debt).varint(repaid);
@@ -487,12 +583,15 @@ public final class Allotment {
     if (hasElsewhere) {
       elsewhere.write(out);
     }
+    if (tally != null) {
+      tally.write(out);
+    }
   }
 
   static Allotment read(ByteReader in) {
     Allotment allotment = read(in, BudgetCounters::read);
     long round = in.varint();
-    allotment.round = round & ~(DEBT_FOLLOWS | ELSEWHERE_FOLLOWS);
+    allotment.round = round & ~(DEBT_FOLLOWS | ELSEWHERE_FOLLOWS | TALLY_FOLLOWS);
     allotment.claimsPaid = in.varint();
     if ((round & DEBT_FOLLOWS) != 0) {
       allotment.debt = in.varint();
@@ -500,6 +599,9 @@ public final class Allotment {
     }
     if ((round & ELSEWHERE_FOLLOWS) != 0) {
       allotment.elsewhere = SoftUsage.read(in);
+    }
+    if ((round & TALLY_FOLLOWS) != 0) {
+      allotment.tally = Tally.read(in);
     }
     return allotment;
   }

@@ -9,7 +9,8 @@ import io.tallyhall.api.bytes.ByteWriter;
  * these running totals, so {@code held} and {@code openHolds} mean something only when summed over
  * the whole workspace.
  *
- * @param overage work that was reported and did not fit; it stops at {@link Rules#MAX_AMOUNT}
+ * @param overage work that was reported and did not fit; one holder's stops at {@link
+ *     Rules#MAX_AMOUNT} on a hard limit
  * @param deniedIn the limit set's version at the last denial by a limit with alerts, or 0
  */
 public record BudgetCounters(
@@ -21,6 +22,9 @@ public record BudgetCounters(
     Refunded refunded,
     long deniedIn) {
   public static final BudgetCounters ZERO = new BudgetCounters(0, 0, 0, 0, 0);
+
+  /** A soft limit counts all its work as overage, so this covers the largest of both. */
+  public static final long MOST_SOFT_WORK = 2 * Rules.MAX_AMOUNT;
 
   /** Set in a stored overage if refunds follow, so that all other counters keep their bytes. */
   private static final long REFUNDS_FOLLOW = 1L << 62;
@@ -42,7 +46,7 @@ public record BudgetCounters(
         used + other.used,
         held + other.held,
         openHolds + other.openHolds,
-        addOverage(overage, other.overage),
+        Math.min(overage + other.overage, MOST_SOFT_WORK),
         refunded.plus(other.refunded),
         Math.max(deniedIn, other.deniedIn));
   }
@@ -84,9 +88,5 @@ public record BudgetCounters(
     long everAdmitted = in.varint();
     long everFreed = in.varint();
     return new BudgetCounters(free, used, everAdmitted - everFreed - used, in.varint(), 0);
-  }
-
-  static long addOverage(long overage, long more) {
-    return Math.min(overage + more, Rules.MAX_AMOUNT);
   }
 }

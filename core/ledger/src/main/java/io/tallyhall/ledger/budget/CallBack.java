@@ -23,12 +23,14 @@ public record CallBack(Account home, Evidence evidence, long nowMs) {
   }
 
   /**
-   * For a hold that was admitted at {@code timeMs} and does not cover what is asked, with figures
-   * as {@link LimitKind#need} takes them.
+   * For a hold that was admitted at {@code timeMs}, with figures as {@link LimitKind#need} takes
+   * them.
    */
   public Result cover(int limit, long timeMs, Use use, long held, long asked) {
     Allotment old = home.periods(limit).find(timeMs);
-    if (old == null || !old.pool().credits().isLending()) {
+    if (home.kind(limit).isCovered(held, asked)
+        || old == null
+        || !old.pool().credits().isLending()) {
       return Result.NOTHING;
     }
     var lender = new Place(home.limitSet().limit(limit), old);

@@ -1,12 +1,12 @@
 package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.PlanLimit;
-import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,45 +143,33 @@ public record Caps(Account account) {
   }
 
   /**
-   * Takes what is used and held of the old limit off its successor's current period. What the old
-   * one had taken over from that same period is counted there already. Home must know the usage of
-   * both.
-   *
-   * @param withGrants whether what is unspent of the plain grants moves along
+   * Before cluster format 7: takes what is used and held of the old limit off its successor's
+   * current period. What the old one had taken over from that same period is counted there already.
+   * Home must know the usage of both.
    */
-  public void takeOver(Budget old, Budget successor, ChangeRule rule, boolean withGrants) {
+  public void takeOver(Budget old, Budget successor) {
     Allotment from = account.peek(old);
     Allotment to = account.peek(successor);
     long takenOver =
         Adjustments.takenOver(
-            takenOfSize(from, rule),
+            from.takenOfSize(),
             from.pool().adjustments().takenOver(),
-            takenOfSize(to, rule),
+            to.takenOfSize(),
             to.pool().adjustments().takenOver());
-    Pool next = to.pool();
-    if (withGrants) {
-      GrantMove move = GrantMove.of(spendingOf(from), spendingOf(to));
-      adjust(old, move.from());
-      next = move.to();
-    }
-    adjust(successor, next.with(next.adjustments().takingOver(takenOver)));
-  }
-
-  private static long takenOfSize(Allotment period, ChangeRule rule) {
-    long ofGrants = rule == ChangeRule.FORMAT_6 ? 0 : spendingOf(period).paidByPlainGrants();
-    return Math.max(0, period.takenOfSize() - ofGrants);
-  }
-
-  private static Spending spendingOf(Allotment period) {
-    return new Spending(period.pool(), period.period(), period.usedAndHeld());
+    adjust(successor, to.pool().with(to.pool().adjustments().takingOver(takenOver)));
   }
 
   /** The budgets of which holders may have something free that a cut wants. */
   public List<Budget> beingCut() {
+    return where(allotment -> allotment.pool().isBeingCut());
+  }
+
+  /** Among those that are not packed. */
+  List<Budget> where(Predicate<Allotment> wanted) {
     List<Budget> budgets = new ArrayList<>();
     for (Limit limit : account.limitSet().limits()) {
       for (Allotment allotment : account.periods(limit.id()).unpacked()) {
-        if (allotment.pool().isBeingCut()) {
+        if (wanted.test(allotment)) {
           budgets.add(new Budget(limit.id(), allotment.period().startMs()));
         }
       }

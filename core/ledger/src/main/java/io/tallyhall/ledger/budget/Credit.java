@@ -9,7 +9,7 @@ import io.tallyhall.api.bytes.ByteWriter;
  *
  * @param share how much of it is in this period's limit
  * @param takenBack what its deletion answered, or {@link #NOT_TAKEN_BACK}, or {@link
- *     #BEING_TAKEN_BACK} less the instant of the deletion, which format 6 left out
+ *     #BEING_TAKEN_BACK}
  */
 public record Credit(
     String key, long amount, long expiresAtMs, long grantedInMs, long share, long takenBack) {
@@ -35,18 +35,16 @@ public record Credit(
   }
 
   public boolean isBeingTakenBack() {
-    return takenBack <= BEING_TAKEN_BACK;
+    return takenBack == BEING_TAKEN_BACK;
   }
 
   /** From when it must be taken out of its period's limit; never, if there is nothing to take. */
   public long endsAtMs() {
-    return isBeingTakenBack()
-        ? BEING_TAKEN_BACK - takenBack
-        : share > 0 ? expiresAtMs : Answer.NEVER;
+    return isBeingTakenBack() ? 0 : share > 0 ? expiresAtMs : Answer.NEVER;
   }
 
-  Credit beingTakenBack(long fromMs) {
-    return new Credit(key, amount, expiresAtMs, grantedInMs, share, BEING_TAKEN_BACK - fromMs);
+  Credit beingTakenBack() {
+    return new Credit(key, amount, expiresAtMs, grantedInMs, share, BEING_TAKEN_BACK);
   }
 
   Credit withShare(long newShare) {

@@ -196,7 +196,7 @@ public record CreditPools(Account account) {
             .map(place -> new CreditEnds.End(place.limit.id(), place.credits().soonestEndMs()))
             .filter(end -> end.atMs() != Answer.NEVER)
             .toList();
-    return new CreditEnds(ends).keepingOrder(account.keepsOrder());
+    return new CreditEnds(ends).keepingOrder(account.limitSet().creditEnds().keepOrder());
   }
 
   /** Whether some of the pool's credit expired after the first instant, and by the second. */
@@ -254,7 +254,7 @@ public record CreditPools(Account account) {
   }
 
   /** A hold's end tells home only for as long as the budget stays gathered. */
-  boolean mayHaveSpare(Place place) {
+  private boolean mayHaveSpare(Place place) {
     Allotment pool = place.allotment;
     Credits credits = place.credits();
     if (!credits.outlastsItsPeriod() || credits.handedOnInRound() < 0) {

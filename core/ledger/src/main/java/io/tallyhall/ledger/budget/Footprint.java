@@ -102,6 +102,11 @@ public record Footprint(
             + (long) limit.successors().size() * SUCCESSOR_BYTES);
   }
 
+  static Footprint of(Purse purse) {
+    long bytes = Purse.BYTES + purse.wallet.footprintBytes();
+    return new Footprint(bytes, 0, 0, 0, purse.wallet.outlook().knownGrants(), 0);
+  }
+
   private static long textBytes(String name, LimitSpec spec) {
     return 3L * TEXT_BYTES + name.length() + spec.meter().length() + spec.timeZone().length();
   }

@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.budget;
 
+import io.tallyhall.api.Rules;
+
 /** Admits nothing beyond its budget. Work that passes it all the same is overage. */
 class HardLimit implements LimitKind {
   static final LimitKind KIND = new HardLimit();
@@ -47,8 +49,9 @@ class HardLimit implements LimitKind {
    */
   @Override
   public Standing read(long cap, BudgetCounters sum, long repaid) {
-    long covered = Math.min(repaid, sum.overage());
+    long overage = Math.min(sum.overage(), Rules.MAX_AMOUNT);
+    long covered = Math.min(repaid, overage);
     long used = sum.used() + covered;
-    return new Standing(cap, used, Math.min(sum.held(), cap - used), sum.overage() - covered);
+    return new Standing(cap, used, Math.min(sum.held(), cap - used), overage - covered);
   }
 }

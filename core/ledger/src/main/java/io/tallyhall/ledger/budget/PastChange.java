@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A PUT or DELETE and its answer, kept so that a late copy cannot undo a later change. Refusals are
- * kept too, since what was refused then might succeed now. A grant is kept likewise, with id 0,
- * because its period may be dropped within the retention.
+ * kept too, since what was refused then might succeed now. A grant is kept likewise, with its
+ * expiry as its id from cluster format 7, because its period may be dropped within the retention.
  */
 public record PastChange(long id, Answer answer) {
   // Written in place of a limit's name.
@@ -82,7 +82,10 @@ public record PastChange(long id, Answer answer) {
   /** The answer to a request that has found this record under its key. */
   public Answer answerTo(Request request) {
     if (request instanceof Request.Grant grant && answer instanceof Answer.Granted granted) {
-      return repeatGrant(grant, granted.amount(), granted.periodStartMs());
+      return id == 0 || id == idOfExpiry(grant.expiresAtMs()) || granted.amount() != grant.amount()
+          ? repeatGrant(grant, granted.amount(), granted.periodStartMs())
+          : new Answer.Refused(
+              Status.MISMATCH, "this key already granted that with another expires_at");
     } else if (id == idOf(request)
         && request instanceof PlanChange(_, PlanChange.Put put, _)
         && answer instanceof PlanView view) {
@@ -92,6 +95,14 @@ public record PastChange(long id, Answer answer) {
         ? answer
         : new Answer.Refused(
             Status.MISMATCH, "this idempotency key was used for another change of this limit");
+  }
+
+  public static PastChange ofGrant(long amount, @Nullable Long expiresAtMs, long periodStartMs) {
+    return new PastChange(idOfExpiry(expiresAtMs), new Answer.Granted(amount, periodStartMs, true));
+  }
+
+  private static long idOfExpiry(@Nullable Long expiresAtMs) {
+    return expiresAtMs == null ? -1 : expiresAtMs;
   }
 
   public static Answer repeatGrant(Request.Grant copy, long granted, long periodStartMs) {

@@ -134,14 +134,14 @@ public final class Periods {
   }
 
   /** At home. Every change opens its own period, so a gap has the size of the period before it. */
-  Pool poolAt(Limit limit, long timeMs) {
+  Pool poolAt(Limit limit, long timeMs, boolean hasWallet) {
     Period before = lastStartedBy(timeMs);
     Period after = firstStartedAfter(timeMs);
     Period nearest = before == null ? after : before;
     Pool pool = Pool.of(nearest == null ? limit.size() : get(nearest).pool().size());
     Rollover rollover = before == null ? Rollover.NONE : get(before).pool().credits().rollover();
     rollover = after == null && limit.live() ? Rollover.of(limit.spec()) : rollover;
-    return rollover.withGap() ? pool.with(Credits.NONE.with(rollover)) : pool;
+    return rollover.withGap() && !hasWallet ? pool.with(Credits.NONE.with(rollover)) : pool;
   }
 
   /**
@@ -178,8 +178,10 @@ public final class Periods {
   /**
    * Drops periods that can be neither read nor changed, and packs the others that are over. Only a
    * sole holder knows its holds.
+   *
+   * @param walletsTimeMs a wallet has yet to pass through the periods that end after this
    */
-  void tidy(boolean soleHolder, long nowMs) {
+  void tidy(boolean soleHolder, long walletsTimeMs, long nowMs) {
     List<Period> periods = periods();
     Set<Period> forgotten = new HashSet<>();
     Iterator<PackedPeriods.Entry> entries = packed.entries().iterator();
@@ -187,7 +189,9 @@ public final class Periods {
     for (Period old : periods.subList(0, Math.max(0, periods.size() - READABLE - 1))) {
       boolean settled = isSettled(old, nowMs);
       Allotment loose = byStart.get(old.startMs());
-      if (loose != null && !loose.pool().credits().isEmpty()) {
+      if (old.endMs() > walletsTimeMs) {
+        break;
+      } else if (loose != null && (!loose.pool().credits().isEmpty() || isInAWallet(loose))) {
         continue;
       }
       if (soleHolder ? isDone(loose == null ? entries.next().unpack() : loose, settled) : settled) {
@@ -278,7 +282,13 @@ public final class Periods {
     return allotment.period().endMs() <= nowMs
         && pool.grants().isEmpty()
         && pool.credits().isEmpty()
-        && !pool.isBeingCut();
+        && !pool.isBeingCut()
+        && !isInAWallet(allotment);
+  }
+
+  private static boolean isInAWallet(Allotment allotment) {
+    Tally tally = allotment.peekTally();
+    return tally.stage != Tally.Stage.ABSENT || tally.count == Tally.Count.AWAITED;
   }
 
   private Allotment get(Period stored) {

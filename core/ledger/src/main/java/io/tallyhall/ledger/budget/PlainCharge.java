@@ -6,13 +6,24 @@ package io.tallyhall.ledger.budget;
 public final class PlainCharge {
   private PlainCharge() {}
 
-  public static boolean suits(Account account, int[] limits) {
+  public static boolean suits(Account account, int[] limits, long timeMs) {
     for (int limit : limits) {
-      if (!account.kind(limit).equals(HardLimit.KIND)) {
+      if (!account.kind(limit).equals(HardLimit.KIND)
+          || (account.limitSet().walletOf(limit) != null
+              && !isInOpenSpan(account, limit, timeMs))) {
         return false;
       }
     }
-    return !account.limitSet().hasUnpooled() && !account.hasCredit() && !account.hasAlerts();
+    return timeMs < account.wallets().dueAtMs()
+        && !account.limitSet().hasUnpooled()
+        && !account.hasCredit()
+        && !account.hasAlerts();
+  }
+
+  private static boolean isInOpenSpan(Account account, int limit, long timeMs) {
+    return WalletRoute.of(
+            account, limit, account.peek(limit, timeMs), Use.CHARGE, timeMs, timeMs, 0)
+        == WalletRoute.BY_BUDGET;
   }
 
   /** All or none. */

@@ -99,6 +99,14 @@ public record Pool(
     return capOncePaid() > capFor(size);
   }
 
+  /** Whether its cap is just its size and what refunds have added. */
+  boolean hasOnlyItsSize() {
+    return grants.isEmpty()
+        && owed == 0
+        && cap == size + adjustments.refunded()
+        && adjustments.equals(Adjustments.NONE.refunding(adjustments.refunded()));
+  }
+
   /** The part of the cap that can expire or be taken back. */
   public long granted() {
     return grants.values().stream()

@@ -82,20 +82,20 @@ public record Spending(Pool pool, Period period, long used) {
   }
 
   /** A grant of this period alone gets an entry with no share, which will keep its key known. */
-  public Pool beginningToTakeBack(String key, long fromMs) {
+  public Pool beginningToTakeBack(String key) {
     Long own = pool.grants().get(key);
     Credits credits =
         own == null
             ? pool.credits()
             : pool.credits().plus(List.of(asCredit(key, own).withShare(0)));
-    return pool.with(credits.changing(it -> it.key().equals(key) ? it.beingTakenBack(fromMs) : it));
+    return pool.with(credits.changing(it -> it.key().equals(key) ? it.beingTakenBack() : it));
   }
 
   public Pool afterTakingBack(String key, long unspentInAllPeriods) {
     Map<String, Long> grants = new TreeMap<>(pool.grants());
     Long own = grants.remove(key);
     Credits credits =
-        beginningToTakeBack(key, 0).credits().ending(credit -> credit.key().equals(key), beyond());
+        beginningToTakeBack(key).credits().ending(credit -> credit.key().equals(key), beyond());
     return pool.withGrants(grants)
         .with(
             credits

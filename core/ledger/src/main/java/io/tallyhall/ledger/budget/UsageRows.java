@@ -18,10 +18,21 @@ public final class UsageRows {
   public static boolean hasItsLimit(Account account, int limit, Allotment pool, long timeMs) {
     return !pool.pool().isBeingCut()
         && account.changeDueAtMs() > Math.min(timeMs, pool.period().endMs() - 1)
+        && !account.wallets().isBehind(limit, pool, timeMs)
         && !account.limitSet().hasEndedCredit(limit, timeMs)
         && !(pool.period().endMs() > timeMs
             ? account.credits().isAwaited(limit, pool.period())
             : account.credits().mayReach(limit, pool.period()));
+  }
+
+  /** No work of a soft limit counts as used against what is kept for its holds. */
+  public static Standing standing(Account home, Budget budget, BudgetCounters sum) {
+    Allotment pool = home.peek(budget);
+    LimitKind kind = home.kind(budget.limit());
+    long cap = pool.pool().cap();
+    Standing read =
+        kind.read(cap - (kind.isSoft() ? pool.peekTally().keptForHolds : 0), sum, pool.repaid());
+    return new Standing(cap, read.used(), read.held(), read.overage());
   }
 
   /** Null if the limit was not live in that period, and has nothing to show for it. */
@@ -30,7 +41,7 @@ public final class UsageRows {
     Allotment pool = account.peek(budget);
     Period period = pool.period();
     Limit limit = account.limitSet().limit(budget.limit());
-    Standing standing = account.kind(limit.id()).read(pool.pool().cap(), sum, pool.repaid());
+    Standing standing = standing(account, budget, sum);
     long refunded = sum.refunded().amount();
     if (!limit.isLiveIn(period) && standing.work() + refunded == 0 && sum.openHolds() == 0) {
       return null;
@@ -47,18 +58,28 @@ public final class UsageRows {
         nextLimit(account, limit, pool, standing.limit()),
         period.startMs(),
         period.endMs(),
-        closed,
+        closed && !account.wallets().keepsOpen(limit.id(), pool),
         !limit.live(),
         standing.overage(),
-        pool.pool().falls() ? pool.pool().owed() : 0,
+        falling(pool, standing),
         refunded,
         sliding ? pool.pool().window().at(nowMs) : null,
         kind.isSoft());
   }
 
+  /** Beside a wallet's cut, a live grant still has its room. */
+  private static long falling(Allotment pool, Standing standing) {
+    if (pool.pool().falls()) {
+      return pool.pool().owed();
+    }
+    return standing.used() + standing.held() < standing.limit() ? 0 : pool.peekTally().falling();
+  }
+
   private static long nextLimit(Account account, Limit limit, Allotment pool, long cap) {
     if (!limit.live()) {
       return cap;
+    } else if (pool.period().isEndless() && account.wallets().keepsOpen(limit.id(), pool)) {
+      return Math.max(0, cap - pool.peekTally().falling());
     }
     return pool.period().isEndless()
         ? Math.min(cap, pool.pool().capFor(limit.size()))

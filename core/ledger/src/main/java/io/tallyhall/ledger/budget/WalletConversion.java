@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.ledger.budget.CreditPools.Place;
 import io.tallyhall.ledger.limits.CounterKey;
-import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.wallet.Grant;
 import io.tallyhall.ledger.wallet.Opening;
@@ -14,66 +13,52 @@ import io.tallyhall.ledger.wallet.Wallet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a {@link Wallet} of the pools that home has for one limit's name and meter. Every bill and
- * balance stays as {@link Spending} has it, except that a period which is not final pays its
- * overage with credit that it has lent, if that is unspent.
- *
- * @param sums each budget's exact counters over all its holders
+ * Gives a {@link Wallet} the budgets that have counted without it, as of {@code nowMs}. Every bill
+ * and balance stays as {@link Spending} has it. Home must know their usage, and no cut, expiry or
+ * move of credit may be under way.
  */
-public record WalletConversion(Account home, Function<Budget, BudgetCounters> sums, long nowMs) {
+record WalletConversion(Account home, long nowMs) {
   /** The key under which a {@link Handover} notes the size that it has rolled over. */
   private static final String OWN_SIZE = "";
 
   /** Who pays for some usage of one pool. The size pays for all that nothing else covers. */
   private record Payers(Map<String, Long> grantsLeft, long size, long endedCredit) {}
 
-  /** Empty until the current period is stored, and every cut, expiry and move of credit is over. */
-  public Optional<Wallet> of(Limit limit, long nextSpan) {
-    Limit live = home.limitSet().live(limit.name());
-    List<Place> places = placesOf(limit);
-    CounterKey current = null;
-    if (live != null && live.inheritsCreditOf(limit)) {
-      if (!home.hasPeriod(live.id(), nowMs)) {
-        return Optional.empty();
-      }
-      current = new CounterKey(live.id(), home.peek(live.id(), nowMs).period().endMs());
-    }
-    if (!places.stream().allMatch(this::isAtRest)) {
-      return Optional.empty();
-    }
-    Opening opening = new Opening();
+  void add(List<Place> unsorted, @Nullable CounterKey current, Wallet wallet, long nextSpan) {
+    List<Place> places =
+        unsorted.stream()
+            .sorted(
+                Comparator.comparing(
+                        (Place it) -> it.limit().live() && periodOf(it).contains(nowMs))
+                    .thenComparingLong(place -> periodOf(place).startMs()))
+            .toList();
+    Opening opening = new Opening(wallet);
     // The latest pool has every key, and so the order of grants that are equally old.
     places.reversed().forEach(place -> addGrants(opening, place));
     places.stream()
         .filter(place -> !isFinal(place) || place.credits().outlastsItsPeriod())
         .forEach(place -> addPeriod(opening, place));
-    return Optional.of(opening.finish(current, nowMs, nextSpan));
+    opening.finish(current, nowMs, nextSpan);
   }
 
-  private List<Place> placesOf(Limit limit) {
-    return home.limitSet().namesakes(limit.name()).stream()
-        .filter(namesake -> namesake.inheritsCreditOf(limit))
-        .flatMap(it -> home.periods(it.id()).all().stream().map(pool -> new Place(it, pool)))
-        .filter(place -> periodOf(place).startMs() <= nowMs || periodOf(place).isEndless())
-        .sorted(
-            Comparator.comparing((Place it) -> it.limit().live() && periodOf(it).contains(nowMs))
-                .thenComparingLong(place -> periodOf(place).startMs()))
-        .toList();
-  }
-
-  private boolean isAtRest(Place place) {
-    return UsageRows.hasItsLimit(home, place.limit().id(), place.allotment(), nowMs);
+  /** Over all holders. What is held in a period that they may have forgotten counts as used. */
+  private BudgetCounters sumOf(Place place) {
+    Allotment pool = place.allotment();
+    Usage usage =
+        home.wallets().knowsUsage(pool) ? pool.talliedUsage() : Usage.ofWork(pool.demand());
+    long used = place.limit().spec().soft() ? 0 : pool.usedAndHeld() - usage.held() - pool.repaid();
+    return new BudgetCounters(
+        0, used, usage.held(), usage.holds(), Math.max(pool.repaid(), usage.work() - used));
   }
 
   private boolean isFinal(Place place) {
-    return periodOf(place).endMs() <= nowMs && sums.apply(place.budget()).openHolds() == 0;
+    return periodOf(place).endMs() <= nowMs && sumOf(place).openHolds() == 0;
   }
 
   private void addGrants(Opening opening, Place place) {
@@ -96,15 +81,17 @@ public record WalletConversion(Account home, Function<Budget, BudgetCounters> su
   private void addPeriod(Opening opening, Place place) {
     Pool pool = place.allotment().pool();
     int limit = place.limit().id();
-    BudgetCounters sum = sums.apply(place.budget());
+    BudgetCounters sum = sumOf(place);
     Standing standing = home.kind(limit).read(pool.cap(), sum, place.allotment().repaid());
     long refunded = Math.min(pool.adjustments().refunded(), standing.used());
-    long rollover = place.credits().rollover().upTo();
+    long rollover =
+        place.limit().live() && periodOf(place).contains(nowMs)
+            ? place.limit().spec().extras().rollover()
+            : place.credits().rollover().upTo();
     Opening.OpeningTab tab =
         opening.add(
             new Terms(limit, periodOf(place), pool.size(), home.kind(limit).isSoft(), rollover),
-            new Usage(standing.work(), sum.held(), sum.openHolds()),
-            refunded);
+            new Usage(standing.work(), sum.held(), sum.openHolds()), refunded, pool.granted() > 0 || endedCredit(pool, refunded) > 0);
     Payers work = payers(place, standing.used(), refunded);
     Payers all = payers(place, Math.min(pool.cap(), standing.used() + standing.held()), refunded);
     tab.paidBySize(share(ownSize(pool), work.size, all.size));
@@ -118,7 +105,8 @@ public record WalletConversion(Account home, Function<Budget, BudgetCounters> su
                         whole,
                         whole - work.grantsLeft.getOrDefault(key, 0L),
                         whole - all.grantsLeft.getOrDefault(key, 0L))));
-    if (place.credits().isLending() && !isFinal(place)) {
+    // Overage that is billed already must not call credit back, or a balance would fall.
+    if (place.credits().isLending() && !isFinal(place) && standing.overage() == 0) {
       Map<String, Long> lent = place.credits().lent().toMap();
       long rolled = requireNonNullElse(lent.remove(OWN_SIZE), 0L);
       lent.computeIfPresent(Credit.ROLLOVER_KEY, (_, amount) -> Math.max(0, amount - rolled));

@@ -87,6 +87,7 @@ public record Ask(
           case RECORD -> Claim.Kind.RECORD;
           case END_HOLD -> Claim.Kind.SETTLEMENT;
         };
-    return new Claim(kind, timeMs, needsItsEnd ? endsByMs : expiresAtMs, List.of(lines));
+    return new Claim(
+        kind, timeMs, needsItsEnd ? endsByMs : expiresAtMs, List.of(lines), limitSet.hasWallets());
   }
 }

@@ -7,6 +7,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.budget.WalletRoute;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -21,12 +22,18 @@ import org.jspecify.annotations.Nullable;
  * @param expiresAtMs when a new or growing hold will expire, or when one ended whose result depends
  *     on that; 0 for anything else
  * @param refund null for any other kind
+ * @param isTallied whether home notes its usage for a wallet, so that its holder must not tell it
  */
 public record Claim(
-    Kind kind, long timeMs, long expiresAtMs, List<Line> lines, @Nullable Refund refund)
+    Kind kind,
+    long timeMs,
+    long expiresAtMs,
+    List<Line> lines,
+    @Nullable Refund refund,
+    boolean isTallied)
     implements Needs {
-  public Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) {
-    this(kind, timeMs, expiresAtMs, lines, null);
+  public Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines, boolean isTallied) {
+    this(kind, timeMs, expiresAtMs, lines, null, isTallied);
   }
 
   /** The order is part of the disk format. */
@@ -55,21 +62,63 @@ public record Claim(
     }
   }
 
-  /** Work of a key that was decided at {@code billedAtMs}. */
-  public record Refund(Cost cost, long billedAtMs) {
-    /** What it comes to in one period of a limit. Only the bill's own period gets room back. */
+  /** Work that a key billed at one time, and the limits that counted it. */
+  public record Bill(Cost cost, long timeMs, List<Integer> limits) {
+    private void write(ByteWriter out) {
+      cost.write(out);
+      out.varint(timeMs).list(limits, (limit, to) -> to.varint(limit));
+    }
+
+    private static Bill read(ByteReader in) {
+      return new Bill(
+          Cost.read(in), in.varint(), in.list(from -> from.upTo(LimitSet.MAX_LIMITS_EVER)));
+    }
+  }
+
+  /**
+   * Work of a key that was decided at {@code billedAtMs}.
+   *
+   * @param bills its parts, if late reports billed some of it; from cluster format 7
+   */
+  public record Refund(Cost cost, long billedAtMs, List<Bill> bills) {
+    private static final long BILLS_FOLLOW = 1L << 62;
+
+    public Refund(Cost cost, long billedAtMs) {
+      this(cost, billedAtMs, List.of());
+    }
+
+    /** For one of the limits that it counts on. */
+    public List<Bill> on(Limit limit) {
+      return bills.isEmpty()
+          ? List.of(new Bill(cost, billedAtMs, List.of(limit.id())))
+          : bills.stream().filter(bill -> bill.limits.contains(limit.id())).toList();
+    }
+
+    /** What it comes to in one period of a limit. Only a bill's own period gets room back. */
     public Refunded in(Limit limit, Period period) {
-      long amount = cost.on(limit.meter());
-      return new Refunded(amount, period.contains(billedAtMs) ? amount : 0);
+      Refunded sum = Refunded.NONE;
+      for (Bill bill : on(limit)) {
+        long amount = bill.cost.on(limit.meter());
+        sum = sum.plus(new Refunded(amount, period.contains(bill.timeMs) ? amount : 0));
+      }
+      return sum;
     }
 
     public void write(ByteWriter out) {
       cost.write(out);
-      out.varint(billedAtMs);
+      out.varint(billedAtMs | (bills.isEmpty() ? 0 : BILLS_FOLLOW));
+      if (!bills.isEmpty()) {
+        out.list(bills, Bill::write);
+      }
     }
 
     public static Refund read(ByteReader in) {
-      return new Refund(Cost.read(in), in.varint());
+      Cost cost = Cost.read(in);
+      long timeMs = in.varint();
+      return new Refund(
+          cost,
+          timeMs & ~BILLS_FOLLOW,
+          (timeMs & BILLS_FOLLOW) == 0 ? List.of() : in.list(Bill::read));
     }
   }
 
@@ -116,6 +165,15 @@ public record Claim(
     return lines.get(line).asked;
   }
 
+  @Override
+  public WalletRoute route(Account account, int line, long nowMs) {
+    return refund == null ? Needs.super.route(account, line, nowMs) : WalletRoute.BY_BUDGET;
+  }
+
+  public boolean talliesOn(Account account, int limit) {
+    return isTallied && account.limitSet().limit(limit).spec().takesGrants();
+  }
+
   public boolean isReservation() {
     return expiresAtMs != 0 && kind != Kind.SETTLEMENT;
   }
@@ -131,7 +189,7 @@ public record Claim(
   }
 
   public void write(ByteWriter out) {
-    out.u8(kind.ordinal()).varint(timeMs).varint(expiresAtMs);
+    out.u8(kind.ordinal() + (isTallied ? KINDS.length : 0)).varint(timeMs).varint(expiresAtMs);
     out.list(
         lines,
         (line, to) -> {
@@ -144,7 +202,8 @@ public record Claim(
   }
 
   public static Claim read(ByteReader in) {
-    Kind kind = in.oneOf(KINDS);
+    int code = in.upTo(2 * KINDS.length - 1);
+    Kind kind = KINDS[code % KINDS.length];
     return new Claim(
         kind,
         in.varint(),
@@ -156,7 +215,8 @@ public record Claim(
                     Period.read(from),
                     from.varint(),
                     from.varint())),
-        kind == Kind.REFUND ? Refund.read(in) : null);
+        kind == Kind.REFUND ? Refund.read(in) : null,
+        code >= KINDS.length);
   }
 
   private static final Kind[] KINDS = Kind.values();

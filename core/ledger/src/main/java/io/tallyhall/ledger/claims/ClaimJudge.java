@@ -6,6 +6,7 @@ import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.ledger.budget.Evidence;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.budget.WalletRoute;
 import io.tallyhall.ledger.limits.Blame;
 import io.tallyhall.ledger.limits.Period;
 import java.util.Arrays;
@@ -61,6 +62,12 @@ public final class ClaimJudge {
                 && !needs.use().holds()
                 && needs.asked(account, i) > 0;
       }
+      WalletRoute route = needs.route(account, i, nowMs);
+      if (route != WalletRoute.BY_BUDGET) {
+        free = account.wallets().free(route, needs.limit(i), own);
+        room = roomOn(route, account, room, room <= own.free() ? free : Long.MAX_VALUE);
+        waits |= route.waits();
+      }
       unknown |= waits;
       allFree &= !waits;
 
@@ -102,6 +109,14 @@ public final class ClaimJudge {
         : new Verdict(Verdict.Kind.GRANTED, 0, List.of(overages));
   }
 
+  /** Away from home only a proof denies, and there is none while a wallet may add to the cap. */
+  private static long roomOn(WalletRoute route, Account account, long proven, long ofWallet) {
+    if (route == WalletRoute.BY_WALLET) {
+      return ofWallet;
+    }
+    return account.isHome() ? Long.MAX_VALUE : proven;
+  }
+
   /** A new key's claim that is dated before an expiry which home has passed must be made again. */
   private static boolean missesItsCredit(Needs needs, Allotment own, long nowMs) {
     return !needs.use().isOnHold() && CreditPools.expiredBetween(own, needs.timeMs(), nowMs);
@@ -113,11 +128,9 @@ public final class ClaimJudge {
         && account.changeDueAtMs() <= (needs.use() == Use.GROW ? nowMs : needs.timeMs());
   }
 
-  /** Before cluster format 7, a sole holder's commit is taken to have come before the end. */
+  /** A sole holder ends credit ahead of every later call, so its commit came before the end. */
   private static boolean meetsEndedCredit(Account account, Needs needs, int line, long nowMs) {
-    if (needs.use() == Use.END_HOLD && account.keepsOrder()) {
-      return account.limitSet().hasEndedCredit(needs.limit(line), needs.asOfMs(nowMs));
-    }
+
     return account.limitSet().hasEndedCredit(needs.limit(line), Math.max(nowMs, needs.timeMs()))
         && (account.isShared() || needs.use() != Use.END_HOLD);
   }

@@ -17,7 +17,16 @@ import java.util.List;
  */
 public record DenialGrounds(Proof usage, long exactUntilMs, List<Gathering> exact) {
   /** One odd round of a budget. */
-  public record Gathering(Budget budget, long round) {}
+  public record Gathering(Budget budget, long round) {
+    public void write(ByteWriter out) {
+      budget.write(out);
+      out.varint(round);
+    }
+
+    public static Gathering read(ByteReader in) {
+      return new Gathering(Budget.read(in), in.varint());
+    }
+  }
 
   public static final DenialGrounds NONE = new DenialGrounds(Proof.NONE, 0, List.of());
 
@@ -44,19 +53,10 @@ public record DenialGrounds(Proof usage, long exactUntilMs, List<Gathering> exac
 
   public void write(ByteWriter out) {
     usage.write(out);
-    out.varint(exactUntilMs)
-        .list(
-            exact,
-            (gathering, to) -> {
-              gathering.budget.write(to);
-              to.varint(gathering.round);
-            });
+    out.varint(exactUntilMs).list(exact, Gathering::write);
   }
 
   public static DenialGrounds read(ByteReader in) {
-    return new DenialGrounds(
-        Proof.read(in),
-        in.varint(),
-        in.list(from -> new Gathering(Budget.read(from), from.varint())));
+    return new DenialGrounds(Proof.read(in), in.varint(), in.list(Gathering::read));
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A PUT of one limit, with a value for each field that it has left out. The leader, apply and a
  * restore each work it out here.
  *
- * @param predecessor a deleted limit that it brings back, now on the workspace's calendar
+ * @param predecessor a deleted limit whose size it goes on spending, from cluster format 7
  */
 public record FilledPut(Request.PutLimit put, @Nullable Limit predecessor) {
   public static FilledPut of(Request.PutLimit put, LimitSet before) {
@@ -33,8 +33,6 @@ public record FilledPut(Request.PutLimit put, @Nullable Limit predecessor) {
           put.stating(omitted.only(Field.ROLLOVER, Field.ALERT_AT).fill(spec, live.spec())), null);
     }
     PlanLimit terms = put.terms().with(localized);
-    return new FilledPut(
-        put.stating(localized),
-        localized.equals(put.spec()) ? null : ChangeRule.FORMAT_7.predecessorOf(terms, before));
+    return new FilledPut(put.stating(localized), ChangeRule.FORMAT_7.predecessorOf(terms, before));
   }
 }

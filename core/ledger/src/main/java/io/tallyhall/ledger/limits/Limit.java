@@ -37,6 +37,7 @@ public record Limit(
   private static final int HAS_PAUSES = 2;
   private static final int HAS_SUCCESSORS = 4;
   private static final int OF_FORMAT_7 = 8;
+  private static final int PAUSES_ARE_WHOLE = 64;
 
   public Limit {
     name = Alike.shared(name);
@@ -262,6 +263,7 @@ public record Limit(
     out.u8(
         (live ? LIVE : 0)
             | (pauses.isEmpty() ? 0 : HAS_PAUSES)
+            | (pauses.isWhole() ? PAUSES_ARE_WHOLE : 0)
             | (successors.isEmpty() ? 0 : HAS_SUCCESSORS)
             | (isOfFormat7 ? OF_FORMAT_7 : 0));
     if (!pauses.isEmpty()) {
@@ -284,7 +286,8 @@ public record Limit(
     long size = in.varint();
     long version = in.varint();
     int flags = in.u8();
-    Pauses pauses = (flags & HAS_PAUSES) == 0 ? Pauses.NONE : Pauses.read(in);
+    Pauses pauses =
+        (flags & HAS_PAUSES) == 0 ? Pauses.NONE : Pauses.read(in, (flags & PAUSES_ARE_WHOLE) != 0);
     return new Limit(
         id,
         name,

@@ -11,9 +11,11 @@ import java.util.List;
  * When a limit was deleted, by home's time, so that a restore can tell which work it never counted.
  *
  * @param spans oldest first; the last is endless while the limit is deleted
+ * @param isWhole whether it has grown to {@link #MAX_SPANS} or more in cluster format 7, with none
+ *     joined
  */
-public record Pauses(List<Period> spans) {
-  public static final Pauses NONE = new Pauses(List.of());
+public record Pauses(List<Period> spans, boolean isWhole) {
+  public static final Pauses NONE = new Pauses(List.of(), false);
 
   /** Beyond this the oldest two are joined, and no key from that time can be refunded. */
   public static final int MOST_KEPT = 256;
@@ -35,7 +37,11 @@ public record Pauses(List<Period> spans) {
 
   /** Whether the limit may have been live at that instant, although a span contains it. */
   public boolean mayHide(long timeMs) {
-    return spans.size() >= MAX_SPANS && spans.getFirst().contains(timeMs);
+    return mayBeJoined() && spans.getFirst().contains(timeMs);
+  }
+
+  private boolean mayBeJoined() {
+    return spans.size() >= MAX_SPANS && !isWhole;
   }
 
   /** Without an oldest span that may be two joined ones, or whose start was not known. */
@@ -48,7 +54,7 @@ public record Pauses(List<Period> spans) {
   Pauses begun(long nowMs) {
     List<Period> next = new ArrayList<>(spans);
     next.add(new Period(nowMs, Answer.NEVER));
-    return new Pauses(next).within(MOST_KEPT);
+    return new Pauses(next, next.size() >= MAX_SPANS && !mayBeJoined()).within(MOST_KEPT);
   }
 
   Pauses within(int most) {
@@ -57,25 +63,25 @@ public record Pauses(List<Period> spans) {
       Period oldest = next.removeFirst();
       next.set(0, oldest.spanning(next.getFirst()));
     }
-    return new Pauses(List.copyOf(next));
+    return new Pauses(List.copyOf(next), isWhole && most > MAX_SPANS && spans.size() <= most);
   }
 
   /** A deletion before format 3 has no time, so it is taken to be at {@code earliestMs}. */
   Pauses ended(long earliestMs, long nowMs) {
     List<Period> next = new ArrayList<>(isOngoing() ? spans : begun(earliestMs).spans);
     next.add(new Period(next.removeLast().startMs(), nowMs));
-    return new Pauses(List.copyOf(next));
+    return new Pauses(List.copyOf(next), isWhole);
   }
 
   void write(ByteWriter out) {
     out.list(spans, Period::write);
   }
 
-  static Pauses read(ByteReader in) {
+  static Pauses read(ByteReader in, boolean isWhole) {
     List<Period> spans = in.list(Period::read);
     if (spans.size() > MOST_KEPT) {
       throw new MalformedException("a limit has too many pauses");
     }
-    return new Pauses(List.copyOf(spans));
+    return new Pauses(List.copyOf(spans), isWhole);
   }
 }

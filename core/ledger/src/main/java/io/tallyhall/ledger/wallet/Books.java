@@ -44,7 +44,14 @@ final class Books {
         .orElseGet(() -> add(Source.Kind.ROLLOVER, ROLLOVER_KEY, Answer.NEVER));
   }
 
-  /** Likewise for the room that refunds of expired credit give that tab. */
+  /** The balance, which counts what holds may still spend of it. */
+  long rolledOver() {
+    return findSource(it -> it.kind == Source.Kind.ROLLOVER && it.isLive())
+        .map(it -> spare().of(it) + pledges().of(it))
+        .orElse(0L);
+  }
+
+  /** The source of the room that refunds of expired credit give that tab. */
   Source refundedRoom(Tab tab) {
     Source room =
         findSource(it -> it.kind == Source.Kind.REFUNDED && tab.maySpend(it))

@@ -7,28 +7,39 @@ import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A wallet as bytes. Tabs and spans name their sources by serial number. */
 final class BooksCodec {
-  private final ByteReader in;
+  private final Supplier<ByteReader> pieces;
   private final Map<Long, Source> bySerial = new HashMap<>();
 
-  BooksCodec(ByteReader in) {
-    this.in = in;
+  BooksCodec(Supplier<ByteReader> pieces) {
+    this.pieces = pieces;
   }
 
-  static void write(Books books, ByteWriter out) {
-    out.varint(books.lastSerial).varint(books.spanNumber);
-    out.list(books.sources, BooksCodec::writeSource).list(books.tabs, BooksCodec::writeTab);
+  static void write(Books books, Supplier<ByteWriter> pieces) {
+    pieces.get().varint(books.lastSerial).varint(books.spanNumber).varint(books.sources.size());
+    books.sources.forEach(source -> writeSource(source, pieces.get()));
+    pieces.get().varint(books.tabs.size());
+    books.tabs.forEach(tab -> writeTab(tab, pieces));
   }
 
   Books read() {
+    ByteReader in = pieces.get();
     Books books = new Books();
     books.lastSerial = in.varint();
     books.spanNumber = in.varint();
-    books.sources.addAll(in.list(_ -> readSource()));
-    books.tabs.addAll(in.list(_ -> readTab()));
+    readEach(in, piece -> books.sources.add(readSource(piece)));
+    readEach(pieces.get(), piece -> books.tabs.add(readTab(piece)));
     return books;
+  }
+
+  private void readEach(ByteReader count, Consumer<ByteReader> readOne) {
+    for (int left = count.upTo(Integer.MAX_VALUE); left > 0; left--) {
+      readOne.accept(pieces.get());
+    }
   }
 
   private static void writeSource(Source source, ByteWriter out) {
@@ -39,7 +50,7 @@ final class BooksCodec {
     out.varint(source.rollsUpTo).varint(source.rolled);
   }
 
-  private Source readSource() {
+  private Source readSource(ByteReader in) {
     var source = new Source(in.varint(), in.oneOf(Source.Kind.values()), in.string(), in.varint());
     source.grantedInMs = in.varint();
     source.family = in.varint();
@@ -56,25 +67,27 @@ final class BooksCodec {
     return source;
   }
 
-  private static void writeTab(Tab tab, ByteWriter out) {
+  private static void writeTab(Tab tab, Supplier<ByteWriter> pieces) {
+    ByteWriter out = pieces.get();
     out.varint(tab.key.limit()).varint(tab.key.periodEndMs()).varint(tab.startMs).bool(tab.soft);
     out.varint(tab.firstSpan).varint(tab.size.serial).u8(tab.stage.ordinal()).varint(tab.family);
     out.varint(tab.rollover).varint(tab.refunded).varint(tab.awaitedHolds).varint(tab.awaitedBelow);
     writeParts(tab.reach, out);
-    out.list(tab.spans, BooksCodec::writeSpan);
+    out.varint(tab.spans.size());
+    tab.spans.forEach(span -> writeSpan(span, pieces.get()));
   }
 
-  private Tab readTab() {
+  private Tab readTab(ByteReader in) {
     var key = new CounterKey(in.upTo(LimitSet.MAX_LIMITS_EVER), in.varint());
-    Tab tab = new Tab(key, in.varint(), in.bool(), in.varint(), namedSource());
+    Tab tab = new Tab(key, in.varint(), in.bool(), in.varint(), namedSource(in));
     tab.stage = in.oneOf(Tab.Stage.values());
     tab.family = in.varint();
     tab.rollover = in.varint();
     tab.refunded = in.varint();
     tab.awaitedHolds = in.varint();
     tab.awaitedBelow = in.varint();
-    readInto(tab.reach);
-    tab.spans.addAll(in.list(_ -> readSpan(tab)));
+    readInto(tab.reach, in);
+    readEach(in, piece -> tab.spans.add(readSpan(tab, piece)));
     return tab;
   }
 
@@ -83,13 +96,13 @@ final class BooksCodec {
     writeParts(span.parts, out.varint(span.paid));
   }
 
-  private Span readSpan(Tab tab) {
+  private Span readSpan(Tab tab, ByteReader in) {
     Span span = new Span(tab, in.varint());
     span.work = in.varint();
     span.held = in.varint();
     span.holds = in.varint();
     span.paid = in.varint();
-    readInto(span.parts);
+    readInto(span.parts, in);
     return span;
   }
 
@@ -97,13 +110,13 @@ final class BooksCodec {
     out.list(parts.sources(), (source, to) -> to.varint(source.serial).varint(parts.of(source)));
   }
 
-  private void readInto(Parts parts) {
+  private void readInto(Parts parts, ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
-      parts.set(namedSource(), in.varint());
+      parts.set(namedSource(in), in.varint());
     }
   }
 
-  private Source namedSource() {
+  private Source namedSource(ByteReader in) {
     long serial = in.varint();
     Source source = bySerial.get(serial);
     if (source == null) {

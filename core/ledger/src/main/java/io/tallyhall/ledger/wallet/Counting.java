@@ -3,6 +3,7 @@ package io.tallyhall.ledger.wallet;
 import io.tallyhall.api.Rules;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.stream.Stream;
 
 /** Adds work and holds to their spans, and takes refunds and unused holds off them. */
 record Counting(Books books, long nextSpan) {
@@ -65,15 +66,26 @@ record Counting(Books books, long nextSpan) {
     List<Span> all = span.tab.spans;
     List<Span> later = all.subList(all.indexOf(span) + 1, all.size());
     for (Source source : freed.sources()) {
+      long leftBefore = source.left - freed.of(source);
       if (!source.isSize()) {
         new Relief(source, freed.of(source), later).apply();
+      }
+      if (source.isTakenBack()) {
+        source.takenBack += source.left - leftBefore;
       }
     }
   }
 
   void refund(Tab tab, long keysSpan, long amount) {
     long rest = amount;
-    for (Span span : tab.spansOf(keysSpan)) {
+    // A restore may have counted a key's work in a span beside its own.
+    for (Span span :
+        Stream.concat(tab.spansOf(keysSpan).stream(), tab.spans.reversed().stream())
+            .distinct()
+            .toList()) {
+      if (rest == 0) {
+        break;
+      }
       long ofDebt = Math.min(rest, span.debt());
       long ofUsed = Math.min(rest - ofDebt, span.used());
       long refunded = Math.min(ofDebt, tab.headroom()) + ofUsed;
@@ -93,7 +105,9 @@ record Counting(Books books, long nextSpan) {
     // Any of the span's keys may be the one that a taken-back grant did not pay for.
     Parts freed = span.parts.only(source -> !source.isTakenBack()).last(amount);
     Parts lost = span.parts.only(Source::isTakenBack).last(amount - freed.sum());
-    long expired = freed.only(Source::hasExpired).sum();
+    // A span that was folded too soon has forgotten which ended source paid.
+    long forgotten = amount - freed.sum() - lost.sum();
+    long expired = freed.only(Source::hasExpired).sum() + forgotten;
     Parts regained = freed.only(source -> source.isLive() && !source.isSize());
     if (expired > 0) {
       regained.add(books.refundedRoom(span.tab), expired);
@@ -101,6 +115,7 @@ record Counting(Books books, long nextSpan) {
     keepFromOpenSpan(regained);
     freed.forEach(span::giveBack);
     lost.forEach(span::giveBack);
+    span.paid -= forgotten;
     if (expired > 0) {
       Source room = books.refundedRoom(span.tab);
       room.resize(room.amount + expired);

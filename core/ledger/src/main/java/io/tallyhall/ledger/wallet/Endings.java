@@ -34,13 +34,17 @@ record Endings(Books books, long nextSpan) {
 
   void takeBack(Source grant) {
     if (!grant.isTakenBack()) {
-      grant.takenBack = books.spare().of(grant) + books.pledges().of(grant);
+      boolean isLive = grant.isLive();
       end(grant::equals);
+      grant.takenBack = isLive ? grant.left : 0;
     }
   }
 
   void endAllCredit() {
-    end(Source::isCredit);
+    books.sources.stream()
+        .filter(it -> it.isCredit() && it.isLive())
+        .toList()
+        .forEach(this::takeBack);
     for (Tab tab : books.tabs) {
       tab.rollover = 0;
       tab.size.rollsUpTo = 0;

@@ -10,9 +10,9 @@ record Folding(Books books) {
   /** Of grants that can pay nothing more, so that a resend of one still replays. */
   static final int REMEMBERED_KEYS = 1_000;
 
-  void fold(long oldestKeysSpan) {
+  void fold(long oldestKeysSpan, long oldestPeriodMs) {
     books.tabs.forEach(tab -> fold(tab, oldestKeysSpan));
-    dropSources();
+    dropSources(oldestPeriodMs);
   }
 
   /** A hold's end may relieve any later span, so only those before the first hold can fold. */
@@ -43,13 +43,14 @@ record Folding(Books books) {
     return spans.get(index).number < number && spans.get(index + 1).number <= number;
   }
 
-  private void dropSources() {
+  private void dropSources(long oldestPeriodMs) {
     Set<Source> needed = new TreeSet<>();
     books.spans().forEach(span -> needed.addAll(span.parts.sources()));
     books.tabs.forEach(tab -> needed.add(tab.size));
     List<Source> idle =
         books.sources.stream()
             .filter(source -> !needed.contains(source) && !mayYetPay(source))
+            .filter(it -> it.kind != Source.Kind.PLAIN_GRANT || it.grantedInMs < oldestPeriodMs)
             .sorted(Comparator.comparingLong(source -> -source.serial))
             .toList();
     int remembered = 0;

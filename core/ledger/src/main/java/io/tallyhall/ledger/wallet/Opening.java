@@ -1,15 +1,22 @@
 package io.tallyhall.ledger.wallet;
 
 import io.tallyhall.ledger.limits.CounterKey;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds a wallet from periods that were counted without one. Their keys have span number 0. */
+/** Gives a wallet periods that were counted without one. Their keys have span number 0. */
 public final class Opening {
   /** What one source has paid for a period's work, has pledged to its holds, and has left there. */
   public record Share(long used, long pledged, long spare) {}
 
-  private final Books books = new Books();
+  private final Books books;
+  private final List<Tab> added = new ArrayList<>();
+
+  /** It adds to that wallet. */
+  public Opening(Wallet wallet) {
+    books = wallet.books();
+  }
 
   /**
    * Adds a grant unless its key is known. Of two that are otherwise equal, the first pays first.
@@ -35,15 +42,17 @@ public final class Opening {
    * Adds a period after those that were current before it.
    *
    * @param usage with all its work, whether refunded or not
+ * @param hasGrants if so, work and holds get a span each, so that no pledge is taken for a payment
    */
-  public OpeningTab add(Terms terms, Usage usage, long refunded) {
-    return new OpeningTab(terms, usage, refunded);
+  public OpeningTab add(Terms terms, Usage usage, long refunded, boolean hasGrants) {
+ return new OpeningTab(terms, usage, refunded, hasGrants);
   }
 
-  /** {@code current} is null if no limit of the name is live. */
-  public Wallet finish(@Nullable CounterKey current, long nowMs, long nextSpan) {
+  /** {@code current} is null unless one of the added periods is to be the current one. */
+  public void finish(@Nullable CounterKey current, long nowMs, long nextSpan) {
     books.takeNumber(nextSpan);
-    for (Tab tab : books.tabs) {
+    books.tabs.addAll(0, added);
+    for (Tab tab : added) {
       if (tab.key.periodEndMs() <= nowMs) {
         tab.stage = Tab.Stage.OVER;
         tab.size.rollsUpTo = tab.rollover;
@@ -51,31 +60,30 @@ public final class Opening {
     }
     books.findTab(current).ifPresent(books::makeCurrent);
     new Settlement(books).run();
-    return new Wallet(books);
   }
 
   private Source named(String key) {
     return books.findSource(source -> source.key.equals(key)).orElseThrow();
   }
 
-  /** Its work and its holds get a span each, so that no pledge is mistaken for a payment. */
-  public final class OpeningTab {
+  /** A period that is yet to be told who has paid for it. */
+ public final class OpeningTab {
     private final Tab tab;
     private final Span ofWork;
     private final Span ofHolds;
 
-    private OpeningTab(Terms terms, Usage usage, long refunded) {
+    private OpeningTab(Terms terms, Usage usage, long refunded, boolean hasGrants) {
       tab = books.newTab(terms, 0, null);
       tab.size.amount = terms.size();
       tab.rollover = terms.rollover();
       tab.refunded = refunded;
       ofWork = new Span(tab, 0);
       ofWork.work = usage.work() - refunded;
-      ofHolds = new Span(tab, 0);
+      ofHolds = hasGrants ? new Span(tab, 0) : ofWork;
       ofHolds.held = usage.held();
       ofHolds.holds = usage.holds();
-      tab.spans.addAll(List.of(ofWork, ofHolds));
-      books.tabs.add(tab);
+      tab.spans.addAll(hasGrants ? List.of(ofWork, ofHolds) : List.of(ofWork));
+      added.add(tab);
     }
 
     /** Its spare part is negative after a cut below the usage. */

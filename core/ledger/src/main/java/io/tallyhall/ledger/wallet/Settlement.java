@@ -40,9 +40,7 @@ record Settlement(Books books) {
       books.pay(tab.spans, Span::debt, unpledge(tab, tab.debt()));
     }
     if (size.rollsUpTo > 0 && size.left > 0 && isLastToShareItsSize(tab)) {
-      Source rollover = books.rollover();
-      long balance = books.spare().of(rollover) + books.pledges().of(rollover);
-      roll(size, Math.clamp(size.rollsUpTo - balance, 0, size.left));
+      roll(size, Math.clamp(size.rollsUpTo - books.rolledOver(), 0, size.left));
       size.rollsUpTo = size.left > 0 ? 0 : size.rollsUpTo;
     }
   }

@@ -7,6 +7,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.limits.CounterKey;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,13 @@ public final class Wallet {
     settle();
   }
 
+  /** In place of entering and ending that many periods with no usage. None may be current. */
+  public void rollIdlePeriods(long periods, long size, long upTo) {
+    long lacking = Math.max(0, upTo - books.rolledOver());
+    books.rollover().left += size > 0 && periods > lacking / size ? lacking : periods * size;
+    settle();
+  }
+
   /** For a limit that is deleted. Its holds and refunds go on as before. */
   public void stopRollover() {
     books.tabs.forEach(tab -> tab.rollover = 0);
@@ -69,7 +77,7 @@ public final class Wallet {
     settle();
   }
 
-  /** Returns what was unspent of a known grant when it was first taken back. */
+  /** For a known grant. Returns {@link #takenBack}. */
   public long takeBack(String key, long nextSpan) {
     Source grant = books.findGrant(key).orElseThrow();
     new Endings(books, nextSpan).takeBack(grant);
@@ -113,9 +121,13 @@ public final class Wallet {
         .ifPresent(tab -> new Counting(books, nextSpan).refund(tab, keysSpan, amount));
   }
 
-  /** Saves memory, once no key with a lower number can be refunded, except open holds. */
-  public void fold(long oldestKeysSpan) {
-    new Folding(books).fold(oldestKeysSpan);
+  /**
+   * Saves memory, once no key with a lower number can be refunded, except open holds.
+   *
+   * @param oldestPeriodMs plain grants stay known if their period starts no earlier
+   */
+  public void fold(long oldestKeysSpan, long oldestPeriodMs) {
+    new Folding(books).fold(oldestKeysSpan, oldestPeriodMs);
   }
 
   /** Drops a final period, and returns its last reading. */
@@ -128,9 +140,28 @@ public final class Wallet {
     return last;
   }
 
+  /** Drops its period and ends its spent credit, if it {@link Outlook#hasOnlyASize}. */
+  public void rest() {
+    books.tabs.clear();
+    books.sources.stream()
+        .filter(source -> source.isCredit() && source.isLive())
+        .forEach(source -> source.untilSpan = books.spanNumber);
+  }
+
   /** The last {@code nextSpan} that it has had a use for. */
   public long spanNumber() {
     return books.spanNumber;
+  }
+
+  /** The least {@code nextSpan} that it would take. */
+  public long leastNextSpan() {
+    boolean isInUse = books.spans().anyMatch(it -> it.number == books.spanNumber && !it.isEmpty());
+    return books.spanNumber + (isInUse ? 1 : 0);
+  }
+
+  /** What its keeper must know beyond the amounts. */
+  public Outlook outlook() {
+    return new Outlook(books);
   }
 
   public boolean isInOpenSpan(CounterKey period, long keysSpan) {
@@ -188,12 +219,31 @@ public final class Wallet {
         .toList();
   }
 
+  /** The same, if the open span has that much work which is yet to be counted. */
+  public List<Balance> balancesAfter(long work) {
+    Tab current = books.current();
+    if (current == null || work <= 0) {
+      return balances();
+    }
+    // Its holds may have ended, and what they pledge counts as left anyway.
+    Span open = current.spans.getLast();
+    Wallet trial = copy();
+    trial.count(
+        current.key, open.number, new Usage(work, -open.held, -open.holds), leastNextSpan());
+    return trial.balances();
+  }
+
   public Optional<Grant> findGrant(String key) {
     return books.findGrant(key).map(Grant::of);
   }
 
   public boolean isTakenBack(String key) {
     return books.findGrant(key).filter(Source::isTakenBack).isPresent();
+  }
+
+  /** What was neither spent nor pledged of such a grant, and what holds have given back since. */
+  public long takenBack(String key) {
+    return books.findGrant(key).orElseThrow().takenBack;
   }
 
   /** An estimate from above of the heap that it takes. */
@@ -216,11 +266,20 @@ public final class Wallet {
   }
 
   public void write(ByteWriter out) {
-    BooksCodec.write(books, out);
+    write(() -> out);
+  }
+
+  /** Each source and span may begin a new piece. */
+  public void write(Supplier<ByteWriter> pieces) {
+    BooksCodec.write(books, pieces);
   }
 
   public static Wallet read(ByteReader in) {
-    return new Wallet(new BooksCodec(in).read());
+    return read(() -> in);
+  }
+
+  public static Wallet read(Supplier<ByteReader> pieces) {
+    return new Wallet(new BooksCodec(pieces).read());
   }
 
   Books books() {

@@ -84,7 +84,7 @@ final class Till {
           forgotten.computeIfAbsent(period.key(), wallet::forget);
         }
       }
-      wallet.fold(oldestKeysSpan);
+      wallet.fold(oldestKeysSpan, Long.MAX_VALUE);
       wallet = wallet.copy();
     }
   }

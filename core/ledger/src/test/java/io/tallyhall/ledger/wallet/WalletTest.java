@@ -71,7 +71,7 @@ class WalletTest {
       wallet.grant(new Grant("trial" + i, 10, i, 0), 2 * i);
       wallet.count(PREPAID.key(), 2 * i, Usage.ofWork(5), 2 * i + 1);
       wallet.applyNextDue(2 * i + 1);
-      wallet.fold(2 * i + 1);
+      wallet.fold(2 * i + 1, Long.MAX_VALUE);
       bytes.add(wallet.footprintBytes());
     }
     assertThat(bytes.getLast())
@@ -94,7 +94,9 @@ class WalletTest {
     assertThat(wallet.balances())
         .containsExactly(new Balance(new Grant("paid", 5, Answer.NEVER, 0), 5, 2));
     assertThat(wallet.isTakenBack("paid")).isFalse();
-    assertThat(wallet.takeBack("paid", 9)).isEqualTo(5);
+    assertThat(wallet.takeBack("paid", 9)).isEqualTo(3);
+    wallet.count(terms.key(), 0, Usage.ofHoldsEnd(12, 11), 10);
+    assertThat(wallet.takenBack("paid")).isEqualTo(4);
     assertThat(wallet.isTakenBack("paid")).isTrue();
   }
 

@@ -38,6 +38,7 @@ final class GrantBooking extends CensusWaiter {
         || live == null
         || !account.isShared()
         || !term.node().usesFormat6()
+        || term.node().usesFormat7()
         || account.preview(live.id(), term.time().nowMs()).pool().granted() == 0) {
       booked.run();
       return;

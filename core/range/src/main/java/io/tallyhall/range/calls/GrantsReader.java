@@ -1,12 +1,16 @@
 package io.tallyhall.range.calls;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Credit;
 import io.tallyhall.ledger.budget.CreditPools.Place;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -29,6 +33,10 @@ final class GrantsReader extends CensusWaiter {
 
   @Override
   protected List<PeriodRef> periodRefs(Account account, long timeMs) {
+    Limit live = account.limitSet().live(name);
+    if (live != null && account.wallets().openFor(live) != null) {
+      return List.of(new PeriodRef(live.id(), timeMs));
+    }
     return places(account, timeMs)
         .map(place -> new PeriodRef(place.limit().id(), place.budget().periodStartMs()))
         .toList();
@@ -36,9 +44,32 @@ final class GrantsReader extends CensusWaiter {
 
   @Override
   protected @Nullable Answer answer(Account account, Census census, long timeMs) {
-    if (account.limitSet().live(name) == null) {
+    Limit live = account.limitSet().live(name);
+    if (account.order().isBehind(name, timeMs)) {
+      return null;
+    } else if (live == null) {
       return new Answer.Refused(Status.NOT_FOUND, "the workspace has no limit named " + name);
+    } else if (account.wallets().openFor(live) == null) {
+      return ofFormat6(account, census, timeMs);
     }
+    Budget budget = account.budgetAt(live.id(), timeMs);
+    Allotment pool = account.peek(budget);
+    long work = requireNonNull(census.total(budget)).standing().work();
+    return new Answer.Balances(
+        account.wallets().balances(live.id(), pool, work).stream()
+            .map(
+                it ->
+                    new Answer.Balance(
+                        it.grant().key(),
+                        Math.max(it.grant().amount(), it.left()),
+                        requireNonNullElse(it.grant().expiresAtMs(), pool.period().endMs()),
+                        it.left()))
+            .sorted(Comparator.comparingLong(Answer.Balance::expiresAtMs))
+            .toList());
+  }
+
+  /** For grants that have yet to go into a wallet. */
+  private @Nullable Answer ofFormat6(Account account, Census census, long timeMs) {
     if (account.credits().of(name).stream()
         .anyMatch(
             it -> it.credits().rollover().upTo() > 0 && account.credits().dueAtMs(it) <= sinceMs)) {

@@ -150,7 +150,7 @@ public final class HoldSweeper {
         && account.isHome()
         && account.dueAtMs() <= time.nowMs()
         && node.usesFormat7()
-        && !account.order().isAnnounced();
+        && (!account.order().isAnnounced() || (account.hasCredit() && !account.isShared()));
   }
 
   /** The log keeps their order, and apply checks each one's turn again. */

@@ -135,6 +135,10 @@ public final class HomeCalls {
 
   public void listGrants(RangeAttempt attempt, Request.ListGrants request) {
     var reader = new GrantsReader(term, attempt, request.name());
+    Account known = account(attempt, request);
+    if (known != null && !reader.openPeriods(known)) {
+      return;
+    }
     ReadStep.submit(
         term,
         attempt,
@@ -184,6 +188,14 @@ public final class HomeCalls {
         grants.add(
             new Answer.Grant(place.limit().name(), key, credit.amount(), credit.grantedInMs()));
       }
+    }
+    for (String name :
+        account.limitSet().remembered().stream().map(Limit::name).distinct().toList()) {
+      account
+          .wallets()
+          .having(name, key)
+          .flatMap(wallet -> wallet.findGrant(key))
+          .ifPresent(it -> grants.add(new Answer.Grant(name, key, it.amount(), it.grantedInMs())));
     }
     return new Answer.Grants(grants.stream().distinct().toList());
   }

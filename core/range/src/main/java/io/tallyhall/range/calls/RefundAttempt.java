@@ -14,7 +14,6 @@ import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.PendingClaim;
-import io.tallyhall.ledger.RefundDoubts;
 import io.tallyhall.ledger.Refunds;
 import io.tallyhall.ledger.RestoreState;
 import io.tallyhall.ledger.budget.Account;
@@ -47,6 +46,7 @@ final class RefundAttempt extends KeyAttempt {
   private final KeyRecord original;
   private final long storedMs;
   private @Nullable Cost billed;
+  private KeyRecord.@Nullable Addition lastReport;
 
   /** Null unless it waits only for its place in the log: a later leader may have billed more. */
   private @Nullable Answer refusal;
@@ -84,6 +84,7 @@ final class RefundAttempt extends KeyAttempt {
       return;
     }
     billed = ended.billed();
+    lastReport = term.node().usesFormat7() ? ended.last() : null;
 
     findEarlierRefund();
   }
@@ -123,18 +124,33 @@ final class RefundAttempt extends KeyAttempt {
           new Answer.Refused(
               Status.INVALID,
               "amounts exceeds what this key has billed, " + limitSet().amountsOf(billed)));
-    } else if (RefundDoubts.existFor(
-        requireNonNull(account()),
-        attempt.position(),
-        asked.withoutZeros(),
-        original.decidedAtMs())) {
+    } else {
+      boolean whole = asked.covers(billed);
+      new RefundedBills(
+              term.node(),
+              attempt.position(),
+              original.decidedAtMs(),
+              asked,
+              bills -> refundIfItMay(bills, asked.withoutZeros(), whole))
+          .readFrom(lastReport);
+    }
+  }
+
+  private void refundIfItMay(@Nullable RefundedBills bills, Cost cost, boolean whole) {
+    if (!stillOwned()) {
+      return;
+    }
+    Account account = requireNonNull(account());
+    if (bills == null) {
+      unavailable();
+    } else if (bills.mayHaveMetForgottenLimits(account)) {
       refuseInTurn(LIMITS_FORGOTTEN);
     } else if (!term.time().isKnown()) {
       refuse(RangeRefusals.NO_TIME);
     } else if (!term.hasRoomFor(attempt.position())) {
       refuse(KeyCalls.NO_ROOM);
     } else {
-      refund(requireNonNull(account()), asked.withoutZeros(), asked.covers(billed));
+      refund(account, cost, bills.in(account, term.time().nowMs()), whole);
     }
   }
 
@@ -145,14 +161,8 @@ final class RefundAttempt extends KeyAttempt {
         && original.decidedAtMs() <= LostKeys.throughMsAt(restore.lostKeys(), attempt.position());
   }
 
-  private void refund(Account account, Cost cost, boolean whole) {
-    long billedAtMs = original.decidedAtMs();
-    List<Integer> limits =
-        Refunds.limitsOf(
-            account.limitSet(),
-            cost,
-            account.obeyedAt(attempt.position(), billedAtMs - 1),
-            account.obeyedAt(attempt.position(), billedAtMs));
+  private void refund(Account account, Cost cost, List<Claim.Bill> bills, boolean whole) {
+    List<Integer> limits = bills.stream().flatMap(it -> it.limits().stream()).distinct().toList();
     if (account.isHome()) {
       for (int limit : limits) {
         String unknownZone = term.periods().openCurrent(account, limit, PeriodOpener.AHEAD_MS);
@@ -170,7 +180,9 @@ final class RefundAttempt extends KeyAttempt {
           .afterCensus(limits, this::startOver, () -> refuse(CensusWaiter.SILENT_RANGE));
       return;
     }
-    var work = new Claim.Refund(cost, billedAtMs);
+    long billedAtMs = original.decidedAtMs();
+    boolean isOneBill = bills.size() == 1 && bills.getFirst().timeMs() == billedAtMs;
+    var work = new Claim.Refund(cost, billedAtMs, isOneBill ? List.of() : bills);
     var command =
         new Command.Refund(
             attempt.position(),
@@ -194,7 +206,9 @@ final class RefundAttempt extends KeyAttempt {
 
   @Override
   public void applied(Outcome outcome) {
-    if (outcome instanceof Outcome.Judged(PendingClaim claim, Verdict verdict)) {
+    if (outcome instanceof Outcome.Judged(_, Verdict verdict) && verdict.equals(Verdict.AGAIN)) {
+      tryAgainAlone(requireNonNull(account()));
+    } else if (outcome instanceof Outcome.Judged(PendingClaim claim, Verdict verdict)) {
       reached(requireNonNull(claim.stateAfter(verdict, limitSet())));
     } else if (refusal == null) {
       super.applied(outcome);

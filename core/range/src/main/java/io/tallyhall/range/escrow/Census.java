@@ -2,10 +2,10 @@ package io.tallyhall.range.escrow;
 
 import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Standing;
+import io.tallyhall.ledger.budget.UsageRows;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +26,7 @@ public record Census(long earliestMs, long latestMs, long holdsEndedThroughMs, L
   public record Total(
       Budget budget, Standing standing, BudgetCounters sum, boolean awaitsRepayment) {
     static Total of(Account home, Budget budget, BudgetCounters sum, boolean awaitsRepayment) {
-      Allotment pool = home.peek(budget);
-      Standing standing = home.kind(budget.limit()).read(pool.pool().cap(), sum, pool.repaid());
+      Standing standing = UsageRows.standing(home, budget, sum);
       return new Total(budget, standing, sum, awaitsRepayment);
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
@@ -155,12 +156,13 @@ final class CensusRound {
 
   private Census.Total total(Account account, Budget budget, BudgetCounters sum) {
     Allotment pool = account.peek(budget);
+    long overage = Math.min(sum.overage(), Rules.MAX_AMOUNT);
     boolean awaitsRepayment =
         countsDebts
             && account.has(budget)
             && !account.kind(budget.limit()).isSoft()
-            && sum.overage() > pool.repaid()
-            && (sum.overage() > pool.debt() || !isWhollyAtHome(account, budget));
+            && overage > pool.repaid()
+            && (overage > pool.debt() || !isWhollyAtHome(account, budget));
     return Census.Total.of(account, budget, sum, awaitsRepayment);
   }
 

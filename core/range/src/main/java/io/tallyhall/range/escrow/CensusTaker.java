@@ -126,7 +126,7 @@ final class CensusTaker {
 
   /** Whether the overdue holds are waiting for credit to end or move, and so count as open. */
   boolean creditGoesFirst(Account account) {
-    return account.hasCredit() && putOffEnds.areAllThatIsOverdue();
+    return (account.hasCredit() || account.order().nextEventMs() <= time.nowMs()) && putOffEnds.areAllThatIsOverdue();
   }
 
   /** A request that began to wait later would only be put off again. */
@@ -153,6 +153,7 @@ final class CensusTaker {
         && !isResting()
         && ((!waiting.isEmpty() && pace.allowsCensus(node.nanos(), waiting.size(), holders.size()))
             || gathering.wantsCensus()
+            || !account.wallets().beingCounted().isEmpty()
             || alerts.isDue(account)
             || (debtsInDoubt && ledger.isUpgraded())
             || account.settledVersion() < account.limitSet().version());
@@ -276,6 +277,7 @@ final class CensusTaker {
     gathering.claimed().forEach(budget -> budgets.addAll(storedAs(account, budget)));
     budgets.addAll(liveBudgets(account, nowMs));
     budgets.addAll(account.caps().beingCut());
+    budgets.addAll(account.wallets().beingCounted());
     budgets.addAll(alerts.budgets(account));
     waiting.removeIf(reader -> !reader.openPeriods(account));
     waiting.forEach(reader -> budgets.addAll(reader.budgets(account, nowMs)));

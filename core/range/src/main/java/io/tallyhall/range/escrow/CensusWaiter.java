@@ -53,7 +53,7 @@ public abstract class CensusWaiter extends CensusListener {
     Answer answer =
         answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);
     if (answer == null) {
-      term.node().redispatch(attempt);
+      term.node().nextMillisecond(() -> term.node().redispatch(attempt));
     }
     return answer;
   }

@@ -77,6 +77,9 @@ public interface LeaderContext {
   /** Runs the task in the node's next turn, after it has looked at its peers' messages. */
   void nextTurn(Runnable task);
 
+  /** Runs the task once the time has moved on by a millisecond. */
+  void nextMillisecond(Runnable task);
+
   /** Whether a range that has started that much in this turn may start a call of that weight. */
   boolean tryStart(int startedInTurn, int weight);
 

@@ -6,11 +6,9 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.CreditCommand;
-import io.tallyhall.ledger.CreditTime;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.ledger.budget.Credit;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
@@ -28,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Logs a {@link CreditCommand}. In a split workspace it first gathers and counts the budgets. */
 public final class CreditProposer {
   private static final Answer COUNTED = new Answer.Usage(List.of());
-  private static final Answer NOT_ITS_TURN = new Answer.Balances(List.of());
 
   private final LeaderTerm term;
   private final Escrow escrow;
@@ -38,28 +35,6 @@ public final class CreditProposer {
     this.escrow = escrow;
   }
 
-  /** Those whose credit may be settled now. In a split workspace a census has the last word. */
-  List<String> dueNames(Account account) {
-    return account
-        .order()
-        .namesWithDueCredit(
-            account.isShared() ? term.time().nowMs() : ownHoldsEndedThroughMs(account));
-  }
-
-  private long ownHoldsEndedThroughMs(Account account) {
-    long nowMs = term.time().nowMs();
-    return account.keepsOrder()
-        ? term.ledger().holds().endedThroughMs(account.first(), nowMs)
-        : nowMs;
-  }
-
-  /** Null if the zone is unknown here. */
-  private @Nullable CreditTime timeFor(Account account, String name, long holdsEndedThroughMs) {
-    long timeMs = account.order().creditTimeMs(name, holdsEndedThroughMs);
-    return new IdleWalk(term.periods(), account, name)
-        .towards(Math.min(timeMs, term.time().nowMs()));
-  }
-
   /** Either the step is submitted, or {@code failed} runs. */
   void settle(Account account, String name, LogStep step, Runnable failed) {
     var command = new CreditCommand(account.first(), account.name(), name, "");
@@ -67,13 +42,6 @@ public final class CreditProposer {
       failed.run();
     } else if (account.isShared()) {
       count(command, step, failed);
-    } else if (account.keepsOrder()) {
-      CreditTime time = timeFor(account, name, ownHoldsEndedThroughMs(account));
-      if (time == null) {
-        failed.run();
-      } else {
-        term.pipeline().submit(command.with(time), step);
-      }
     } else {
       term.pipeline().submit(command, step);
     }
@@ -88,24 +56,11 @@ public final class CreditProposer {
   public @Nullable String takeBack(
       Position home, Request.TakeBack request, LogStep step, Runnable inDoubt) {
     var command = new CreditCommand(home, request.workspace(), request.name(), request.key());
-    Account account = term.ledger().accounts().find(home, request.workspace());
-    if (account != null && mustWait(account, request)) {
-      return WorkspaceProposer.GATHERING;
-    }
     String unknownZone = openPeriod(command);
     if (unknownZone == null) {
       term.pipeline().submit(command, new Beginning(command, step, inDoubt));
     }
     return unknownZone;
-  }
-
-  /** One that has begun is itself among the events that are due. */
-  private boolean mustWait(Account account, Request.TakeBack request) {
-    Credit known = account.credits().get(request.name(), request.key());
-    return account.isShared()
-        && account.keepsOrder()
-        && (known == null || !(known.isBeingTakenBack() || known.isTakenBack()))
-        && account.order().isBehind(request.name(), term.time().nowMs());
   }
 
   private @Nullable String openPeriod(CreditCommand command) {
@@ -128,7 +83,7 @@ public final class CreditProposer {
     var attempt =
         RangeAttempt.of(
             new Request.ListLimits(account.name()), command.home(), Long.MAX_VALUE, ended);
-    Count count = new Count(attempt, account, command, step, failed);
+    Count count = new Count(attempt, account, command, step);
     count.gather(account, term.time().nowMs());
     escrow.home(account).await(count);
   }
@@ -192,42 +147,25 @@ public final class CreditProposer {
   private final class Count extends CensusWaiter {
     private final CreditCommand command;
     private final LogStep step;
-    private final Runnable failed;
     private final List<String> ended;
 
-    /** Before cluster format 7, credit is settled as of its entry. */
-    private final boolean inOrder;
-
-    private @Nullable CreditTime asOf;
-
-    Count(
-        RangeAttempt attempt,
-        Account account,
-        CreditCommand command,
-        LogStep step,
-        Runnable failed) {
+    Count(RangeAttempt attempt, Account account, CreditCommand command, LogStep step) {
       super(CreditProposer.this.term, attempt);
-      this.failed = failed;
       this.command = command;
       this.step = step;
       ended = account.credits().endedBy(command.name(), sinceMs);
-      inOrder = account.keepsOrder();
-      asOf = inOrder ? timeFor(account, command.name(), sinceMs) : null;
     }
 
     @Override
     protected List<PeriodRef> periodRefs(Account account, long timeMs) {
-      return account
-          .credits()
-          .toSettle(command.name(), asOf == null ? Math.max(timeMs, sinceMs) : asOf.timeMs())
-          .stream()
+      return account.credits().toSettle(command.name(), Math.max(timeMs, sinceMs)).stream()
           .map(place -> new PeriodRef(place.limit().id(), place.budget().periodStartMs()))
           .toList();
     }
 
     @Override
     protected long holdsEndedByMs(Account account) {
-      return inOrder || escrow.home(account).creditGoesFirst(account) ? 0 : sinceMs;
+      return escrow.home(account).creditGoesFirst(account) ? 0 : sinceMs;
     }
 
     void gather(Account account, long timeMs) {
@@ -236,45 +174,15 @@ public final class CreditProposer {
 
     @Override
     protected @Nullable Answer answer(Account account, Census census, long timeMs) {
-      if (!inOrder) {
-        return submit(account, census, timeMs);
-      }
-      long throughMs = census.holdsEndedThroughMs();
-      asOf = timeFor(account, command.name(), throughMs);
-      if (asOf == null) {
-        return NOT_ITS_TURN;
-      }
-      if (!command.takeBack().isEmpty()) {
-        Credit credit = account.credits().get(command.name(), command.takeBack());
-        return credit != null && credit.isBeingTakenBack() && credit.endsAtMs() > asOf.timeMs()
-            ? null
-            : submit(account, census, timeMs);
-      }
-      List<String> due = account.order().namesWithDueCredit(throughMs);
-      if (due.contains(command.name())) {
-        return submit(account, census, timeMs);
-      } else if (!due.isEmpty()) {
-        // The hold in its way may be waiting for that other name's credit.
-        settle(account, due.getFirst(), step, failed);
-        return COUNTED;
-      }
-      return account.order().namesWithDueCredit(sinceMs).contains(command.name())
-          ? null
-          : NOT_ITS_TURN;
-    }
-
-    private @Nullable Answer submit(Account account, Census census, long timeMs) {
       Home home = escrow.home(account);
       List<CreditCommand.Tally> tallies = new ArrayList<>();
       for (Budget budget : budgets(account, timeMs)) {
-        Census.Total total = census.total(budget);
-        if (total == null
-            || total.awaitsRepayment()
-            || home.room(account, budget, holdsEndedByMs(account)) > account.peek(budget).free()
+        if (home.room(account, budget, holdsEndedByMs(account)) > account.peek(budget).free()
             || account.peek(budget).pool().isBeingCut()) {
           gather(account, timeMs);
           return null;
         }
+        Census.Total total = requireNonNull(census.total(budget));
         tallies.add(new CreditCommand.Tally(budget, total.sum()));
       }
       term.pipeline()
@@ -286,8 +194,7 @@ public final class CreditProposer {
                   command.takeBack(),
                   ended,
                   tallies,
-                  home.grounds(account, holdsEndedByMs(account)),
-                  asOf),
+                  home.grounds(account, holdsEndedByMs(account))),
               step);
       return COUNTED;
     }

@@ -2,7 +2,6 @@ package io.tallyhall.range.plans;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Accounts;
-import io.tallyhall.ledger.CreditCommand;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.PurgeCommand;
 import io.tallyhall.ledger.WorkspaceCommand;
@@ -21,6 +20,7 @@ final class DueChanges {
   private final LeaderTerm term;
   private final WorkspaceProposer proposer;
   private final CreditProposer credits;
+  private final WalletProposer wallets;
   private final Accounts accounts;
 
   /** By the accounts' slots. */
@@ -31,7 +31,9 @@ final class DueChanges {
 
   private long retryAtNanos;
 
-  DueChanges(LeaderTerm term, WorkspaceProposer proposer, CreditProposer credits) {
+  DueChanges(
+      LeaderTerm term, WorkspaceProposer proposer, CreditProposer credits, WalletProposer wallets) {
+    this.wallets = wallets;
     this.credits = credits;
     this.term = term;
     this.proposer = proposer;
@@ -81,12 +83,6 @@ final class DueChanges {
           .submit(
               new PurgeCommand(slot.firstOfWorkspace(), account.name()),
               outcome -> ended(slot, outcome == Outcome.Plain.DONE));
-    } else if (term.node().usesFormat7() && !account.order().isAnnounced()) {
-      // It comes from format 6 or a backup. Settling no limit has home announce the order.
-      term.pipeline()
-          .submit(
-              new CreditCommand(account.first(), account.name(), "", ""),
-              outcome -> ended(slot, outcome instanceof Outcome.Changed));
     } else {
       logEvents(account);
     }
@@ -96,25 +92,33 @@ final class DueChanges {
   private void logEvents(Account account) {
     Position slot = account.slot();
     long nowMs = term.time().nowMs();
-    List<String> names = credits.dueNames(account);
-    boolean changes =
-        account.limitSet().settings().dueAtMs() <= nowMs
-            && (names.isEmpty() || (!account.isShared() && account.keepsOrder()));
-    LogStep last = outcome -> ended(slot, outcome instanceof Outcome.Changed);
+    LogStep last =
+        outcome -> ended(slot, outcome instanceof Outcome.Changed || outcome == Outcome.Plain.DONE);
     Runnable failed = () -> ended(slot, false);
-    int count = account.isShared() ? Math.min(1, names.size()) : names.size();
-    for (int i = 0; i < count; i++) {
-      if (i == count - 1 && !changes) {
-        credits.settle(account, names.get(i), last, failed);
-      } else {
-        credits.settle(account, names.get(i), _ -> {}, () -> {});
+    boolean changes = account.limitSet().settings().dueAtMs() <= nowMs;
+    List<String> ofFormat6 =
+        account.credits().all().stream()
+            .filter(place -> account.credits().dueAtMs(place) <= nowMs)
+            .map(place -> place.limit().name())
+            .filter(name -> !wallets.converts(account, name))
+            .distinct()
+            .limit(account.isShared() ? 1 : Long.MAX_VALUE)
+            .toList();
+    if (!ofFormat6.isEmpty()) {
+      ofFormat6.stream().skip(1).forEach(name -> credits.settle(account, name, _ -> {}, () -> {}));
+      credits.settle(account, ofFormat6.getFirst(), last, failed);
+    } else if (wallets.isDue(account) && (account.isShared() || !changes)) {
+      wallets.advance(account, last, failed);
+    } else {
+      if (wallets.isDue(account)) {
+        wallets.advance(account, _ -> {}, () -> {});
       }
-    }
-    if (changes
-        ? proposer.submit(account.first(), account.name(), WorkspaceCommand.Cause.DUE, null, last)
-            != null
-        : names.isEmpty()) {
-      failed.run();
+      if (!changes
+          || proposer.submit(
+                  account.first(), account.name(), WorkspaceCommand.Cause.DUE, null, last)
+              != null) {
+        failed.run();
+      }
     }
   }
 

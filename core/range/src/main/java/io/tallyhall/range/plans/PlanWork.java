@@ -5,6 +5,7 @@ import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Plans;
 import io.tallyhall.ledger.StoredPlan;
+import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.LeaderTerm;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class PlanWork {
     defaultPlan = new DefaultPlan(term, fetcher, proposer);
     applier = new PlanApplier(term);
     credits = new CreditProposer(term, escrow);
-    due = new DueChanges(term, proposer, credits);
+    due = new DueChanges(term, proposer, credits, new WalletProposer(term, escrow));
   }
 
   public static boolean takes(byte[] message) {
@@ -49,6 +50,11 @@ public final class PlanWork {
 
   public DefaultPlan defaultPlan() {
     return defaultPlan;
+  }
+
+  /** Before a change, which may add to what its wallet keeps. */
+  public void foldWallets(Account account) {
+    WalletProposer.fold(term, account);
   }
 
   /** Must come before those calls start. */

@@ -115,7 +115,7 @@ public final class WorkspaceProposer {
   private DenialGrounds gather(Account account, Transition expected, boolean hasWaited) {
     long nowMs = hasWaited ? account.changeDueAtMs() : term.time().nowMs();
     Home home = escrow.home(account);
-    for (PlanLimit put : expected.puts()) {
+    for (PlanLimit put : term.node().usesFormat7() ? List.<PlanLimit>of() : expected.puts()) {
       account.caps().countedFor(put, expected.continuedBy(put), nowMs).forEach(home::makeExact);
     }
     if (!hasWaited) {

@@ -1,0 +1,72 @@
+package io.tallyhall.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.WalletKeeper;
+import io.tallyhall.ledger.budget.WalletRoute;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.Needs;
+import org.jspecify.annotations.Nullable;
+
+/** Brings the calls on keys to home's wallets. The account must be ready to be changed. */
+record WalletCalls(Ledger ledger, Account account) {
+  /** Before a call is judged. False if it must wait; any count that it needs has been asked for. */
+  boolean prepare(Needs call) {
+    boolean isReady = true;
+    for (int line = 0; line < call.lineCount(); line++) {
+      WalletRoute route = call.route(account, line, ledger.timeMs());
+      if (route == WalletRoute.BY_WALLET || route == WalletRoute.AFTER_A_COUNT) {
+        requireNonNull(keeperOf(call.limit(line))).countOpenSpan();
+      }
+      isReady &= !route.waits();
+    }
+    return isReady;
+  }
+
+  /**
+   * Counts one line of a granted call, and returns whether the wallet was called.
+   *
+   * @param inBudget enters it in this holder's allotment
+   */
+  boolean count(Needs call, int line, long overage, Runnable inBudget) {
+    int limit = call.limit(line);
+    WalletKeeper keeper = keeperOf(limit);
+    WalletRoute route = call.route(account, line, ledger.timeMs());
+    if (keeper != null && route == WalletRoute.BY_WALLET) {
+      keeper.count(limit, call.timeMs(), call.need(account, line) - overage, inBudget);
+      ledger.accounts().measure(account);
+    } else {
+      inBudget.run();
+    }
+    if (keeper != null) {
+      keeper.noteKeyAt(call.timeMs());
+    }
+    return route == WalletRoute.BY_WALLET;
+  }
+
+  /** Likewise before a refund gives room back in that period. */
+  boolean prepareRefund(Claim.Line line, long timeMs) {
+    Allotment pool = account.peek(line.budget());
+    WalletKeeper keeper = keeperOf(line.limit());
+    return !account.wallets().hasLeft(line.limit(), line.period())
+        && !account.wallets().isBehind(line.limit(), pool, timeMs)
+        && (keeper == null || keeper.countOpenSpan());
+  }
+
+  /** False if no wallet has that period. */
+  boolean refund(int limit, long billedAtMs, long amount) {
+    WalletKeeper keeper = keeperOf(limit);
+    if (keeper == null || !account.wallets().keepsOpen(limit, account.peek(limit, billedAtMs))) {
+      return false;
+    }
+    keeper.refund(limit, billedAtMs, amount);
+    ledger.accounts().measure(account);
+    return true;
+  }
+
+  private @Nullable WalletKeeper keeperOf(int limit) {
+    return WalletKeeper.of(account, account.limitSet().limit(limit), ledger.entryTimeMs());
+  }
+}

@@ -1,0 +1,112 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.limits.Limit;
+import java.util.List;
+
+/** Ends one wallet's credit and periods, and begins its next periods, in the order of time. */
+public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
+  /** So that no census grows large after a long outage. */
+  private static final int MOST_PERIODS = 2 * Periods.READABLE;
+
+  /** Asks at once for the usage that the events up to then will need. */
+  public void askForCounts(long throughMs) {
+    Wallets wallets = keeper.home.wallets();
+    boolean endsCredit = keeper.purse.wallet.outlook().creditEndsAtMs() <= throughMs;
+    keeper.places(keeper.purse.reachedMs, it -> !wallets.knowsUsage(it)).stream()
+        .filter(place -> wallets.keepsOpen(place.limit().id(), place.allotment()))
+        .map(CreditPools.Place::allotment)
+        .filter(
+            it ->
+                it.period().endMs() <= throughMs || (endsCredit && it.period().contains(throughMs)))
+        .limit(MOST_PERIODS)
+        .forEach(keeper::knowsOrAsks);
+  }
+
+  /**
+   * Goes as far as the counts and the stored periods allow, and returns whether it did anything.
+   *
+   * @param throughMs no hold that ends by then may still be open
+   */
+  public boolean advance(long throughMs) {
+    boolean moved = false;
+    while (keeper.purse.isOpen() && step(throughMs)) {
+      moved = true;
+    }
+    Limit live = keeper.heir();
+    if (moved && live != null) {
+      keeper.tidy(live);
+    }
+    return moved;
+  }
+
+  private boolean step(long throughMs) {
+    Purse purse = keeper.purse;
+    Limit live = keeper.heir();
+    long dueMs = purse.wallet.dueAtMs();
+    if (live != null && purse.wallet.outlook().current() == null) {
+      long startMs = nextStartMs(live);
+      if (startMs > throughMs) {
+        return rollIdlePeriods(live, throughMs);
+      } else if (startMs < dueMs) {
+        return enter(live, startMs);
+      }
+    }
+    if (dueMs > throughMs || !keeper.countOpenSpan()) {
+      return false;
+    }
+    purse.reachedMs = Math.max(purse.reachedMs, dueMs);
+    purse.wallet.applyNextDue(purse.nextSpan());
+    purse.mayRest |= purse.wallet.outlook().current() == null;
+    keeper.publish();
+    return true;
+  }
+
+  private boolean rollIdlePeriods(Limit live, long throughMs) {
+    Purse purse = keeper.purse;
+    for (IdleRun run : idleRuns) {
+      if (run.limit() == live.id()
+          && run.span().contains(purse.reachedMs)
+          && !keeper.home.hasPeriod(live.id(), purse.reachedMs)
+          && run.span().startMs() == purse.reachedMs
+          && run.span().endMs()
+              <= Math.min(
+                  throughMs, keeper.home.periods(live.id()).gapAround(purse.reachedMs).endMs())) {
+        purse.wallet.rollIdlePeriods(run.periods(), live.size(), live.spec().extras().rollover());
+        purse.reachedMs = run.span().endMs();
+        keeper.publish();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Of the next period to enter; {@link Answer#NEVER} until that is stored. */
+  private long nextStartMs(Limit live) {
+    long reachedMs = keeper.purse.reachedMs;
+    if (keeper.home.hasPeriod(live.id(), reachedMs)) {
+      return reachedMs;
+    }
+    return keeper.home.wallets().rollsOver(live)
+        ? Answer.NEVER
+        : keeper.home.periods(live.id()).gapAround(reachedMs).endMs();
+  }
+
+  /** What holders have admitted there so far fits its size, and is counted with the open span. */
+  private boolean enter(Limit live, long startMs) {
+    Allotment pool = keeper.home.touch(live.id(), startMs);
+    Pool own = pool.pool();
+    boolean isPlain =
+        own.hasOnlyItsSize() && own.cap() == own.size()
+            && pool.arrears() == 0;
+    if (!isPlain && !keeper.knowsOrAsks(pool)) {
+      return false;
+    }
+    keeper.purse.reachedMs = startMs;
+    if (!isPlain) {
+      keeper.adopt(List.of(new CreditPools.Place(live, pool)), null);
+    }
+    keeper.enter(live, pool, own.size(), null);
+    return true;
+  }
+}

@@ -1,0 +1,346 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.limits.WalletMark;
+import io.tallyhall.ledger.wallet.Grant;
+import io.tallyhall.ledger.wallet.Outlook;
+import io.tallyhall.ledger.wallet.Reading;
+import io.tallyhall.ledger.wallet.Terms;
+import io.tallyhall.ledger.wallet.Usage;
+import io.tallyhall.ledger.wallet.Wallet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls one open wallet at home. Before each call it counts the open span, and afterwards it gives
+ * the budgets their caps and the holders their {@link WalletMark}.
+ */
+public final class WalletKeeper {
+  final Account home;
+  final Purse purse;
+  private final Wallet wallet;
+
+  /** The entry's own time, even while a change applies as of an earlier one. */
+  private final long entryMs;
+
+  WalletKeeper(Account home, Purse purse, long entryMs) {
+    this.home = home;
+    this.purse = purse;
+    this.entryMs = entryMs;
+    wallet = purse.wallet;
+  }
+
+  /** Null unless the limit has an open wallet. {@code home} must be ready to be changed. */
+  public static @Nullable WalletKeeper of(Account home, Limit limit, long entryMs) {
+    Purse purse = home.wallets().purseOf(limit);
+    return purse != null && purse.isOpen() ? new WalletKeeper(home, purse, entryMs) : null;
+  }
+
+  /** Those of all the open wallets. */
+  public static List<WalletKeeper> all(Account home, long entryMs) {
+    return home.purses.stream()
+        .filter(Purse::isOpen)
+        .map(purse -> new WalletKeeper(home, purse, entryMs))
+        .toList();
+  }
+
+  /** Gives the wallet the open span's usage. False if the holders must first be asked for it. */
+  public boolean countOpenSpan() {
+    CounterKey current = wallet.outlook().current();
+    if (current == null) {
+      return true;
+    }
+    Allotment pool = poolOf(current);
+    if (!knowsOrAsks(pool)) {
+      return false;
+    } else if (!pool.talliedUsage().equals(Usage.NONE)) {
+      // A plain charge leaves no time behind. It can be as late as this entry.
+      purse.noteKeyAt(Math.min(entryMs, wallet.dueAtMs() - 1));
+    }
+    countChange(current, Long.MAX_VALUE);
+    return true;
+  }
+
+  boolean knowsOrAsks(Allotment pool) {
+    boolean knows = home.wallets().knowsUsage(pool);
+    if (!knows) {
+      pool.askForCount();
+    }
+    return knows;
+  }
+
+  /** For a key that is later than {@link #countOpenSpan} would suppose. */
+  public void noteKeyAt(long timeMs) {
+    purse.noteKeyAt(timeMs);
+  }
+
+  /**
+   * For a call on {@link WalletRoute#BY_WALLET}.
+   *
+   * @param paid what {@code inBudget} takes from what is free
+   * @param inBudget enters it in home's allotment
+   */
+  public void count(int limit, long keyMs, long paid, Runnable inBudget) {
+    requireCount();
+    purse.noteKeyAt(keyMs);
+    Allotment pool = home.touch(limit, keyMs);
+    pool.advance(Math.max(0, paid - pool.free()));
+    inBudget.run();
+    countChange(Wallets.keyOf(limit, pool), keyMs);
+    publish();
+  }
+
+  public void refund(int limit, long keyMs, long amount) {
+    requireCount();
+    wallet.refund(Wallets.keyOf(limit, home.peek(limit, keyMs)), keyMs, amount, purse.nextSpan());
+    publish();
+  }
+
+  public void grant(Grant grant) {
+    requireCount();
+    wallet.grant(grant, purse.nextSpan());
+    publish();
+  }
+
+  /** Those of the current period, whether spent or not. */
+  public long plainGrants() {
+    return wallet.outlook().plainGrantsOfCurrentPeriod();
+  }
+
+  public long unspentCredits() {
+    requireCount();
+    return wallet.balances().stream().filter(it -> it.grant().expiresAtMs() != null).count();
+  }
+
+  public boolean keeps(Wallet other) {
+    return wallet.equals(other);
+  }
+
+  public void takeBack(String key) {
+    requireCount();
+    wallet.takeBack(key, purse.nextSpan());
+    publish();
+  }
+
+  public void stopRollover() {
+    wallet.stopRollover();
+  }
+
+  public void endAllCredit() {
+    requireCount();
+    wallet.endAllCredit(purse.nextSpan());
+    purse.mayRest = true;
+    publish();
+  }
+
+  /** Sums up the spans of keys from before that instant. */
+  public void fold(long oldestKeyMs) {
+    Limit live = heir();
+    List<Period> stored = live == null ? List.of() : home.periods(live.id()).periods();
+    wallet.fold(oldestKeyMs, stored.isEmpty() ? 0 : stored.getFirst().startMs());
+  }
+
+  /**
+   * Makes the limit's stored period of that instant the current one, with the limit's size.
+   *
+   * @param predecessor the limit whose size it goes on spending
+   */
+  public void put(Limit limit, @Nullable Limit predecessor, long nowMs) {
+    requireCount();
+    for (Period period : home.periods(limit.id()).periods()) {
+      if (period.startMs() > nowMs && !period.isEndless()) {
+        Allotment ahead = home.touch(limit.id(), period.startMs());
+        ahead.resize(limit.size(), ResizeRule.CUT_FALLS, home.roomVersion());
+        ahead.endCut(home.roomVersion());
+      }
+    }
+    CounterKey shared =
+        predecessor != null && home.hasPeriod(predecessor.id(), nowMs)
+            ? Wallets.keyOf(predecessor.id(), home.peek(predecessor.id(), nowMs))
+            : null;
+    Allotment pool = home.touch(limit.id(), nowMs);
+    if (pool.peekTally().stage == Tally.Stage.ABSENT && !pool.talliedUsage().equals(Usage.NONE)) {
+      adopt(List.of(new CreditPools.Place(limit, pool)), null);
+    }
+    enter(limit, pool, limit.size(), shared);
+  }
+
+  /** Takes in budgets that have counted alone, and whose usage home knows. */
+  void adopt(List<CreditPools.Place> places, @Nullable CounterKey current) {
+    for (CreditPools.Place place : places) {
+      place.allotment().endCut(Long.MAX_VALUE);
+      if (!place.allotment().talliedUsage().equals(Usage.NONE)) {
+        purse.noteKeyAt(entryMs);
+      }
+    }
+    new WalletConversion(home, purse.reachedMs).add(places, current, wallet, purse.nextSpan());
+    List<CounterKey> taken = wallet.outlook().periods();
+    for (CreditPools.Place place : places) {
+      Allotment pool = place.allotment();
+      pool.dropGrants();
+      if (taken.contains(Wallets.keyOf(place.limit().id(), pool))) {
+        pool.tally().counted = pool.talliedUsage();
+      }
+    }
+  }
+
+  /** For a current budget that has only its size. All its usage so far is the open span. */
+  void goOnWith(Limit limit, Allotment pool) {
+    Terms terms = termsOf(limit, pool, pool.pool().size());
+    wallet.enter(terms, null, purse.nextSpan());
+    requireCount();
+    if (!pool.talliedUsage().equals(Usage.NONE)) {
+      purse.noteKeyAt(entryMs);
+    }
+    wallet.refund(terms.key(), Long.MAX_VALUE, pool.pool().adjustments().refunded(), purse.nextSpan());
+  }
+
+  void enter(Limit limit, Allotment pool, long size, @Nullable CounterKey predecessor) {
+    Terms terms = termsOf(limit, pool, size);
+    wallet.enter(terms, predecessor, purse.nextSpan());
+    conform(terms.key(), size);
+    publish();
+  }
+
+  private static Terms termsOf(Limit limit, Allotment pool, long size) {
+    LimitSpec spec = limit.spec();
+    return new Terms(limit.id(), pool.period(), size, spec.soft(), spec.extras().rollover());
+  }
+
+  /** Packs the periods that it is done with. */
+  void tidy(Limit limit) {
+    home.tidy(limit.id(), entryMs);
+  }
+
+  /** The live limit that spends from it. */
+  @Nullable Limit heir() {
+    Limit own = home.limitSet().limit(purse.limit);
+    Limit live = home.limitSet().live(own.name());
+    return live != null && live.inheritsCreditOf(own) ? live : null;
+  }
+
+  private void requireCount() {
+    if (!countOpenSpan()) {
+      throw new AssertionError("a wallet of %s is called before its count".formatted(home.name()));
+    }
+  }
+
+  private void countChange(CounterKey period, long keyMs) {
+    Allotment pool = poolOf(period);
+    Usage change = pool.talliedUsage().minus(pool.tally().counted);
+    if (!change.equals(Usage.NONE)) {
+      pool.tally().counted = pool.talliedUsage();
+      // Counters of overage stop at a bound, so their sum can seem to fall.
+      long work = Math.clamp(change.work(), 0, BudgetCounters.MOST_SOFT_WORK);
+      wallet.count(period, keyMs, new Usage(work, change.held(), change.holds()), purse.nextSpan());
+    }
+  }
+
+  /** Must follow every change of the wallet. */
+  void publish() {
+    boolean rose = false;
+    for (CounterKey period : wallet.outlook().periods()) {
+      Pool before = poolOf(period).pool();
+      rose |= conform(period, before.size()) > before.cap();
+    }
+    CounterKey current = wallet.outlook().current();
+    if (purse.mayRest && wallet.outlook().hasOnlyASize() && (current != null || heir() == null)) {
+      rest(current);
+    }
+    announce(rose);
+  }
+
+  /** Returns the cap. */
+  private long conform(CounterKey period, long size) {
+    Outlook outlook = wallet.outlook();
+    Reading reading = wallet.reading(period);
+    Allotment pool = poolOf(period);
+    pool.conform(size, reading.limit(), outlook.refunded(period), reading.overage());
+    Tally tally = pool.tally();
+    tally.keptForHolds = outlook.keptForHolds(period);
+    tally.aboveItsSize = outlook.aboveItsSize(period);
+    if (reading.isFinal()) {
+      wallet.forget(period);
+      pool.dropTally();
+    } else if (!period.equals(outlook.current())) {
+      tally.stage = Tally.Stage.CLOSED;
+    } else if (wallet.needsEachCall()) {
+      tally.stage = Tally.Stage.EACH_CALL;
+      knowsOrAsks(pool);
+    } else {
+      tally.stage = Tally.Stage.OPEN;
+    }
+    return reading.limit();
+  }
+
+  private void rest(@Nullable CounterKey current) {
+    if (current != null) {
+      Tally tally = poolOf(current).tally();
+      tally.stage = Tally.Stage.ABSENT;
+      tally.counted = Usage.NONE;
+    }
+    wallet.rest();
+    purse.state = Purse.State.RESTING;
+    forgetCounts();
+  }
+
+  /** A count holds only while the holders have the mark. */
+  void forgetCounts() {
+    for (CreditPools.Place place : places(0, it -> it.peekTally().count != Tally.Count.UNASKED)) {
+      place.allotment().tally().count = Tally.Count.UNASKED;
+    }
+  }
+
+  /** Among all its limits' stored periods that end after that instant, ready to be changed. */
+  List<CreditPools.Place> places(long afterMs, Predicate<Allotment> wanted) {
+    Limit own = home.limitSet().limit(purse.limit);
+    List<CreditPools.Place> places = new ArrayList<>();
+    for (Limit limit : home.limitSet().namesakes(own.name())) {
+      for (Period period : home.periods(limit.id()).periods()) {
+        if (period.endMs() > afterMs
+            && limit.inheritsCreditOf(own)
+            && wanted.test(home.peek(limit.id(), period.startMs()))) {
+          places.add(new CreditPools.Place(limit, home.touch(limit.id(), period.startMs())));
+        }
+      }
+    }
+    return places;
+  }
+
+  /** A cap that has risen needs a new version too, which ends every {@link Proof}. */
+  void announce(boolean capRose) {
+    List<WalletMark> marks = new ArrayList<>(home.limitSet().wallets());
+    marks.removeIf(mark -> mark.limit() == purse.limit);
+    if (purse.state != Purse.State.RESTING) {
+      marks.add(mark());
+      marks.sort(Comparator.comparingInt(WalletMark::limit));
+    }
+    if (capRose || !marks.equals(home.limitSet().wallets())) {
+      home.adopt(home.limitSet().withWallets(marks));
+    }
+    home.settleIfAlone();
+  }
+
+  private WalletMark mark() {
+    if (!purse.isOpen()) {
+      return new WalletMark(purse.limit, 0, Answer.NEVER, Answer.NEVER);
+    }
+    boolean isBetweenPeriods = wallet.outlook().current() == null && heir() != null;
+    return new WalletMark(
+        purse.limit,
+        wallet.spanNumber(),
+        wallet.outlook().creditEndsAtMs(),
+        isBetweenPeriods ? purse.reachedMs : wallet.dueAtMs());
+  }
+
+  private Allotment poolOf(CounterKey period) {
+    return home.touch(period.limit(), period.periodEndMs() - 1);
+  }
+}

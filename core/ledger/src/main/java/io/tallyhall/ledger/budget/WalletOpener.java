@@ -1,0 +1,212 @@
+package io.tallyhall.ledger.budget;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.limits.WalletMark;
+import io.tallyhall.ledger.wallet.Usage;
+import io.tallyhall.ledger.wallet.Wallet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Opens home's wallets, and gets them ready for a change. Where it returns false it has asked for
+ * what is lacking, and the command must be logged again.
+ *
+ * @param home ready to be changed
+ * @param nowMs the instant as of which the command applies
+ */
+public record WalletOpener(Account home, long nowMs, long entryMs) {
+  /**
+   * The instant as of which the name's credit of cluster format 6 can go into a wallet, which is
+   * before any event that is due. Empty while that format's rules must finish one first.
+   */
+  public static OptionalLong instantFor(Account home, String name, long nowMs) {
+    Limit live = home.limitSet().live(name);
+    long pastMs = live == null ? 0 : live.liveSinceMs();
+    long dueMs = Answer.NEVER;
+    for (CreditPools.Place place : home.credits().withGrants(name)) {
+      dueMs = Math.min(dueMs, home.credits().dueAtMs(place));
+      pastMs = Math.max(pastMs, place.credits().movedAtMs());
+      if (!place.credits().entries().isEmpty() || !place.allotment().pool().grants().isEmpty()) {
+        pastMs = Math.max(pastMs, place.budget().periodStartMs());
+      }
+    }
+    long beforeEventsMs = Math.min(dueMs, home.order().waitingChangeMs()) - 1;
+    long atMs = Math.min(nowMs, Math.max(pastMs, beforeEventsMs));
+    return atMs < dueMs ? OptionalLong.of(atMs) : OptionalLong.empty();
+  }
+
+  /** Opens those that wait, and those for credit of cluster format 6. Returns whether it did. */
+  public boolean openWaiting() {
+    List<Limit> limits =
+        Stream.concat(
+                home.credits().all().stream().map(CreditPools.Place::limit),
+                home.purses.stream()
+                    .filter(purse -> purse.state == Purse.State.COUNTING)
+                    .map(purse -> home.limitSet().limit(purse.limit)))
+            .toList();
+    boolean opened = false;
+    for (Limit limit : limits) {
+      opened |= open(limit);
+    }
+    return opened;
+  }
+
+  /**
+   * Gets all that name's wallets ready.
+   *
+   * @param needing those of its limits whose wallet must be open for the change
+   * @param holdsEndedThroughMs events up to then may apply first
+   */
+  public boolean prepare(String name, Predicate<Limit> needing, long holdsEndedThroughMs) {
+    List<Limit> withGrants =
+        home.credits().withGrants(name).stream().map(CreditPools.Place::limit).toList();
+    boolean isReady = true;
+    for (Limit limit : home.limitSet().namesakes(name)) {
+      if (limit.spec().takesGrants()
+          && (needing.test(limit)
+              || withGrants.contains(limit)
+              || home.limitSet().walletOf(limit.id()) != null)) {
+        isReady &= open(limit);
+      }
+    }
+    for (Purse purse : home.wallets().pursesOf(name)) {
+      if (purse.isOpen()) {
+        var keeper = new WalletKeeper(home, purse, entryMs);
+        if (new WalletEvents(keeper, List.of()).advance(holdsEndedThroughMs) && !purse.isOpen()) {
+          return prepare(name, needing, holdsEndedThroughMs);
+        }
+        isReady &= prepare(keeper);
+      }
+    }
+    return isReady;
+  }
+
+  /** Periods that are funded ahead are counted too, so that no holder spends them by old terms. */
+  private boolean prepare(WalletKeeper keeper) {
+    Purse purse = keeper.purse;
+    if (requireNonNull(home.limitSet().walletOf(purse.limit)).dueAtMs() <= nowMs
+        || !knowsOrAsks(keeper, keeper.places(nowMs, _ -> true))) {
+      return false;
+    }
+    purse.reachedMs = Math.max(purse.reachedMs, nowMs);
+    purse.mayRest = false;
+    return true;
+  }
+
+  /** For a limit that has just been put, if no other has had its name and meter. */
+  public WalletKeeper first(Limit limit) {
+    Purse purse = purseOf(limit);
+    purse.state = Purse.State.OPEN;
+    purse.reachedMs = nowMs;
+    return new WalletKeeper(home, purse, entryMs);
+  }
+
+  /** Every holder has told its usage in that round, and has admitted no key after that instant. */
+  public void noteCount(Budget budget, long round, long latestKeyMs) {
+    Allotment pool = home.peek(budget);
+    WalletMark mark = home.limitSet().walletOf(budget.limit());
+    if (mark != null && pool.round() == round && pool.peekTally().count == Tally.Count.AWAITED) {
+      home.touch(budget.limit(), budget.periodStartMs()).tally().count = Tally.Count.COMPLETE;
+      long stoppedAtMs = Math.min(pool.period().endMs(), mark.creditEndsAtMs());
+      if (!pool.talliedUsage().equals(Usage.NONE)) {
+        purseOf(home.limitSet().limit(budget.limit()))
+            .noteKeyAt(Math.min(latestKeyMs, stoppedAtMs - 1));
+      }
+    }
+  }
+
+  public boolean open(Limit limit) {
+    if (home.wallets().openFor(limit) != null) {
+      return true;
+    }
+    OptionalLong instant = instantFor(home, limit.name(), nowMs);
+    if (instant.isEmpty()) {
+      return false;
+    }
+    Purse purse = purseOf(limit);
+    long atMs = Math.max(purse.reachedMs, instant.getAsLong());
+    var keeper = new WalletKeeper(home, purse, entryMs);
+    if (purse.state == Purse.State.RESTING) {
+      purse.state = Purse.State.COUNTING;
+      keeper.announce(false);
+    }
+    List<CreditPools.Place> places =
+        keeper.places(
+            0,
+            it ->
+                it.period().endMs() > atMs
+                    || !it.pool().grants().isEmpty()
+                    || !it.pool().credits().isEmpty()
+                    || it.pool().credits().isLending());
+    // Holders may have forgotten the oldest.
+    if (!knowsOrAsks(
+        keeper,
+        places.stream().filter(it -> !Periods.isSettled(it.allotment().period(), atMs)).toList())
+ || places.stream().anyMatch(it -> it.allotment().pool().isBeingCut())) {
+ return false;
+    }
+    purse.reachedMs = atMs;
+    purse.state = Purse.State.OPEN;
+    purse.mayRest = false;
+    convert(keeper, places, atMs);
+    return true;
+  }
+
+  private void convert(WalletKeeper keeper, List<CreditPools.Place> places, long atMs) {
+    List<CreditPools.Place> begun = new ArrayList<>();
+    CounterKey current = null;
+ CreditPools.Place plain = null;
+ for (CreditPools.Place place : places) {
+      Period period = place.allotment().period();
+      if (period.startMs() > atMs && !period.isEndless()) {
+        place.allotment().dropGrants();
+        keeper.noteKeyAt(place.allotment().talliedUsage().equals(Usage.NONE) ? 0 : entryMs);
+        } else if (!place.limit().live() || !period.contains(atMs)) {
+        begun.add(place);
+      } else if (fitsItsSize(place.allotment())) {
+        plain = place;
+      } else {
+        begun.add(place);
+        current = Wallets.keyOf(place.limit().id(), place.allotment());
+      }
+    }
+    keeper.adopt(begun, current);
+ if (plain != null) {
+ keeper.goOnWith(plain.limit(), plain.allotment());
+ }
+    if (!home.credits().ends().equals(home.limitSet().creditEnds())) {
+      home.caps().announceCredit();
+    }
+    keeper.publish();
+  }
+
+  private static boolean fitsItsSize(Allotment pool) {
+    return pool.pool().hasOnlyItsSize() && Math.min(pool.talliedUsage().held(), pool.pool().cap()) <= pool.pool().size()
+        && pool.pool().adjustments().refunded() <= pool.talliedUsage().work();
+  }
+
+  private static boolean knowsOrAsks(WalletKeeper keeper, List<CreditPools.Place> places) {
+    boolean knows = true;
+    for (CreditPools.Place place : places) {
+      knows &= keeper.knowsOrAsks(place.allotment());
+    }
+    return knows;
+  }
+
+  private Purse purseOf(Limit limit) {
+    Purse purse = home.wallets().purseOf(limit);
+    if (purse == null) {
+      purse = new Purse(limit.id(), new Wallet());
+      home.purses = Stream.concat(home.purses.stream(), Stream.of(purse)).toList();
+    }
+    return purse;
+  }
+}

@@ -1,0 +1,207 @@
+package io.tallyhall.ledger.budget;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.limits.WalletMark;
+import io.tallyhall.ledger.wallet.Balance;
+import io.tallyhall.ledger.wallet.Wallet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a workspace's wallets, which only its home has. From cluster format 7, a limit's name and
+ * meter get one with their first grant, rollover or successor. It sets the caps of their budgets.
+ */
+public record Wallets(Account account) {
+  /** For reading only. Those that rest are among them. */
+  public List<Wallet> of(String name) {
+    return pursesOf(name).stream().map(purse -> purse.wallet).toList();
+  }
+
+  /** The one that knows that grant. */
+  public Optional<Wallet> having(String name, String key) {
+    return of(name).stream().filter(wallet -> wallet.findGrant(key).isPresent()).findAny();
+  }
+
+  public boolean knowsGrant(Limit limit, String key) {
+    Purse purse = purseOf(limit);
+    return purse != null && purse.wallet.findGrant(key).isPresent();
+  }
+
+  /** Whether that name has credit or rolls over, or still knows the key of some credit. */
+  public boolean haveCredit(String name) {
+    return of(name).stream().anyMatch(wallet -> wallet.outlook().knowsCredit());
+  }
+
+  /** For reading only. Null unless it sets that limit's caps. */
+  public @Nullable Wallet openFor(Limit limit) {
+    Purse purse = purseOf(limit);
+    return purse != null && purse.isOpen() ? purse.wallet : null;
+  }
+
+  /** When credit or a period next ends in any of them. Every holder can tell. */
+  public long dueAtMs() {
+    long soonestMs = Answer.NEVER;
+    for (WalletMark mark : account.limitSet().wallets()) {
+      soonestMs = Math.min(soonestMs, mark.dueAtMs());
+    }
+    return soonestMs;
+  }
+
+  public long dueAtMs(String name) {
+    long soonestMs = Answer.NEVER;
+    for (WalletMark mark : account.limitSet().wallets()) {
+      if (limit(mark.limit()).name().equals(name)) {
+        soonestMs = Math.min(soonestMs, mark.dueAtMs());
+      }
+    }
+    return soonestMs;
+  }
+
+  /** Whether one is waiting to be opened. */
+  public boolean areOpening() {
+    return account.purses.stream().anyMatch(purse -> purse.state == Purse.State.COUNTING);
+  }
+
+  /** Whether that period's figures can still change through its wallet. */
+  public boolean keepsOpen(int limit, Allotment pool) {
+    return pool.peekTally().stage != Tally.Stage.ABSENT || isAhead(limit, pool);
+  }
+
+  /** Whether an event that is due by then has yet to reach that period's figures. */
+  public boolean isBehind(int limit, Allotment pool, long timeMs) {
+    WalletMark mark = account.limitSet().walletOf(limit);
+    return mark != null && mark.dueAtMs() <= timeMs && keepsOpen(limit, pool);
+  }
+
+  /** Whether more than its cap may come to fit there, though no caller has changed the limit. */
+  public boolean mayAddTo(int limit, Allotment pool) {
+    return keepsOpen(limit, pool)
+        && (isAhead(limit, pool)
+            || pool.peekTally().stage == Tally.Stage.CLOSED
+            || wallet(limit).outlook().hasHoldsInOtherPeriods());
+  }
+
+  /** What can be paid for on that route. */
+  public long free(WalletRoute route, int limit, Allotment own) {
+    Tally.Stage stage = own.peekTally().stage;
+    if (route == WalletRoute.WITHIN_SIZE && stage != Tally.Stage.ABSENT) {
+      return Math.max(0, own.free() - wallet(limit).outlook().granted());
+    }
+    return route == WalletRoute.BY_WALLET && stage == Tally.Stage.CLOSED
+        ? wallet(limit).room(keyOf(limit, own))
+        : own.free();
+  }
+
+  /** The list of grants, if the limit's current period has that much work over all holders. */
+  public List<Balance> balances(int limit, Allotment current, long work) {
+    Tally tally = current.peekTally();
+    long all = knowsUsage(current) ? current.talliedUsage().work() : work;
+    return wallet(limit).balancesAfter(all - tally.counted.work());
+  }
+
+  /** Whether a change that must wait may be made after one. */
+ public boolean awaitACensus() {
+ return account.isShared() && (areOpening() || !beingCounted().isEmpty());
+ }
+
+ /** The budgets whose holders home is waiting for. */
+  public List<Budget> beingCounted() {
+    if (!account.limitSet().hasWallets() || !account.isShared()) {
+      return List.of();
+    }
+    return account.caps().where(pool -> pool.peekTally().count == Tally.Count.AWAITED);
+  }
+
+  /** That limit's wallet's budgets, if the order in which their holds end changes any amount. */
+  List<Budget> contested(Limit limit) {
+    Wallet wallet = openFor(limit);
+    return wallet == null || !(wallet.outlook().hasHoldsInClosedSpans() || wallet.needsEachCall())
+        ? List.of()
+        : wallet.outlook().periods().stream()
+            .map(key -> account.budgetAt(key.limit(), key.periodEndMs() - 1))
+            .toList();
+  }
+
+  /** The latest instant that any of them has reached. */
+  long reachedMs() {
+    return account.purses.stream().mapToLong(purse -> purse.reachedMs).max().orElse(0);
+  }
+
+  /** Whether a new key of that time can no longer be counted there, and must claim again. */
+  public boolean isClosedTo(int limit, Period period, long keyMs) {
+    Wallet wallet = account.purses.isEmpty() ? null : openFor(limit(limit));
+    return hasLeft(limit, period)
+        || (wallet != null && (keyMs < wallet.spanNumber() || !limit(limit).live()));
+  }
+
+  /** Whether a wallet has ended that period. */
+  public boolean hasLeft(int limit, Period period) {
+    Purse purse = account.purses.isEmpty() ? null : purseOf(limit(limit));
+    return purse != null && period.endMs() <= purse.reachedMs;
+  }
+
+  /** Whether the wallet has yet to enter that period. */
+  boolean isAhead(int limit, Allotment pool) {
+    return pool.peekTally().stage == Tally.Stage.ABSENT && pool.period().endMs() > timeOf(limit);
+  }
+
+  /** It will enter each period that ends after this; {@link Answer#NEVER} if there is none. */
+  public long timeOf(int limit) {
+    Purse purse = account.purses.isEmpty() ? null : purseOf(limit(limit));
+    return purse != null && purse.isOpen() && limit(limit).live() ? purse.reachedMs : Answer.NEVER;
+  }
+
+  /** If not, a period of that limit that nobody has opened changes nothing in its open wallet. */
+  public boolean rollsOver(Limit live) {
+    return live.size() > 0
+        && wallet(live.id()).outlook().rollsOverBelow(live.spec().extras().rollover());
+  }
+
+  boolean isInOpenSpan(int limit, Allotment pool, long keyMs) {
+    return wallet(limit).isInOpenSpan(keyOf(limit, pool), keyMs);
+  }
+
+  boolean knowsOpenSpan(int limit) {
+    CounterKey current = wallet(limit).outlook().current();
+    return current == null || knowsUsage(account.peek(current.limit(), current.periodEndMs() - 1));
+  }
+
+  boolean knowsUsage(Allotment pool) {
+    Tally tally = pool.peekTally();
+    return !account.isShared()
+        || tally.count == Tally.Count.COMPLETE
+        || tally.stage == Tally.Stage.CLOSED;
+  }
+
+  @Nullable Purse purseOf(Limit limit) {
+    for (Purse purse : account.purses) {
+      if (limit.inheritsCreditOf(limit(purse.limit))
+          && limit.id() >= account.limitSet().forgottenLimits()) {
+        return purse;
+      }
+    }
+    return null;
+  }
+
+  List<Purse> pursesOf(String name) {
+    return account.purses.stream().filter(it -> limit(it.limit).name().equals(name)).toList();
+  }
+
+  static CounterKey keyOf(int limit, Allotment pool) {
+    return new CounterKey(limit, pool.period().endMs());
+  }
+
+  private Wallet wallet(int limit) {
+    return requireNonNull(openFor(limit(limit)));
+  }
+
+  private Limit limit(int id) {
+    return account.limitSet().limit(id);
+  }
+}

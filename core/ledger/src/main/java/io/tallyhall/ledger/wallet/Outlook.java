@@ -1,0 +1,112 @@
+package io.tallyhall.ledger.wallet;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.limits.CounterKey;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Wallet} is busy with, and what may yet happen in it. It changes nothing. */
+public final class Outlook {
+  private final Books books;
+
+  Outlook(Books books) {
+    this.books = books;
+  }
+
+  /** Those that it has not forgotten. */
+  public List<CounterKey> periods() {
+    return books.tabs.stream().map(tab -> tab.key).toList();
+  }
+
+  public @Nullable CounterKey current() {
+    Tab current = books.current();
+    return current == null ? null : current.key;
+  }
+
+  /** {@link Answer#NEVER} if no credit will expire. */
+  public long creditEndsAtMs() {
+    return live().mapToLong(source -> source.expiresAtMs).min().orElse(Answer.NEVER);
+  }
+
+  /** The most that grants can pay for the open span. */
+  public long granted() {
+    Tab current = books.current();
+    Parts left = new Parts();
+    live()
+        .filter(it -> !it.isSize() && current != null && current.maySpend(it))
+        .forEach(it -> left.add(it, it.left));
+    return left.sum();
+  }
+
+  /** Whether some hold's end changes what others can have. */
+  public boolean hasHoldsInClosedSpans() {
+    return books.spans().anyMatch(span -> span.holds > 0 && !books.isOpen(span));
+  }
+
+  /** Whether some hold's end can raise the current period's limit. */
+  public boolean hasHoldsInOtherPeriods() {
+    return books.spans().anyMatch(span -> span.holds > 0 && !span.tab.isCurrent());
+  }
+
+  /** Whether an idle period would add to a balance that stops there. */
+  public boolean rollsOverBelow(long balance) {
+    return books.rolledOver() < balance;
+  }
+
+  /** Whether only one period's own size pays, in one span. A budget can count that alone. */
+  public boolean hasOnlyASize() {
+    return books.tabs.stream().allMatch(Outlook::isPlain)
+        && granted() == 0
+        && live().noneMatch(source -> source.isCredit() && source.left > 0);
+  }
+
+  private static boolean isPlain(Tab tab) {
+    return tab.isCurrent()
+        && tab.rollover == 0
+        && tab.spans.size() == 1
+        && tab.size.left == tab.size.amount;
+  }
+
+  /** The room that refunds have added to that period's limit. */
+  public long refunded(CounterKey period) {
+    return tab(period).refunded;
+  }
+
+  /**
+   * The part of that period's limit that ended grants have pledged, and only their holds may use.
+   */
+  public long keptForHolds(CounterKey period) {
+    return tab(period)
+        .sum(span -> span.parts.last(span.paid - span.used()).only(it -> !it.isLive()).sum());
+  }
+
+  /** By how much its usage keeps its limit above a cut. */
+  public long aboveItsSize(CounterKey period) {
+    return Math.max(0, -tab(period).size.left);
+  }
+
+  public boolean knowsCredit() {
+    return books.sources.stream().anyMatch(Source::isCredit)
+        || books.tabs.stream().anyMatch(tab -> tab.rollover > 0);
+  }
+
+  public long knownGrants() {
+    return books.sources.stream().filter(source -> !source.key.isEmpty()).count();
+  }
+
+  public long plainGrantsOfCurrentPeriod() {
+    Tab current = books.current();
+    return live()
+        .filter(it -> it.kind == Source.Kind.PLAIN_GRANT && current != null && current.maySpend(it))
+        .count();
+  }
+
+  private Stream<Source> live() {
+    return books.sources.stream().filter(Source::isLive);
+  }
+
+  private Tab tab(CounterKey period) {
+    return books.findTab(period).orElseThrow();
+  }
+}
