@@ -66,7 +66,9 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     WalletKeeper keeper = WalletKeeper.of(account, limit, ledger.entryTimeMs());
     if (keeper == null && (!ledger.usesFormat7() || limit.spec().extras().rollover() == 0)) {
       account.caps().resize(limit, current, rule, nowMs);
-      if (ledger.usesFormat7() && limit.spec().takesGrants() && account.peek(limit.id(), nowMs).pool().falls()) {
+      if (ledger.usesFormat7()
+          && limit.spec().takesGrants()
+          && account.peek(limit.id(), nowMs).pool().falls()) {
         // A refund must tell the work that fitted before this cut from the overage after it.
         new WalletOpener(account, nowMs, ledger.entryTimeMs()).open(limit);
       }

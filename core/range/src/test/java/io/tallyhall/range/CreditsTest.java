@@ -167,9 +167,11 @@ class CreditsTest {
     String held = rig.keyIn(steps % 2 * (ways - 1));
     List<Answer> taken = rig.send(new Request.TakeBack(SHOP, "tokens", "k"));
     IntStream.range(0, steps / 2).forEach(_ -> rig.step());
-    decided(rig, Request.Decide.reserve(SHOP, held, tokens(400), HOUR_MS));
-    assertThat(rig.await(taken)).isEqualTo(new Answer.TakenBack(500, false));
+    Answer reserved = decided(rig, Request.Decide.reserve(SHOP, held, tokens(400), HOUR_MS));
+    assertThat(rig.await(taken))
+        .isEqualTo(new Answer.TakenBack(reserved.status() == Status.ALLOWED ? 200 : 500, false));
     rig.ask(Request.Decide.release(SHOP, held));
+    assertThat(takeBack("k")).isEqualTo(new Answer.TakenBack(500, true));
     assertRoom(100);
   }
 
@@ -205,7 +207,7 @@ class CreditsTest {
     rig.delivers = _ -> true;
     rig.pass(1_000);
     assertThat(takeBack("plain")).isEqualTo(new Answer.TakenBack(450, ways == 1));
- assertRoom(0);
+    assertRoom(0);
   }
 
   @ParameterizedTest

@@ -34,7 +34,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Events that come due in an outage apply in the order of their instants, each as of its own. */
 class DueOrderTest {
@@ -166,17 +165,8 @@ class DueOrderTest {
   static IntStream seeds() {
     return IntStream.concat(
             IntStream.range(0, Integer.getInteger("seeds", 60)),
-            IntStream.of(186, 293, 313, 335, 375, 495, 1_287))
+            IntStream.of(186, 223, 293, 313, 335, 375, 495, 521, 1_287, 1_938))
         .distinct();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {223, 521, 1_938})
-  @ExpectedToFail(
-      value = "each move of a rollover balance can lose some of it to the cap",
-      withExceptions = AssertionError.class)
-  void itDoesNotMatterHowOftenABalanceMoves(int seed) {
-    anOutageChangesNoBillAndNoBalance(seed);
   }
 
   @ParameterizedTest

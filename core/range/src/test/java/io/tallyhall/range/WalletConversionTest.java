@@ -113,7 +113,7 @@ class WalletConversionTest {
   private void takeStep(SplittableRandom random, int step, List<Object> story) {
     if (random.nextInt(8) == 0) {
       rig.pass(50);
- rig.skipTo(rig.millis() + HOUR_MS / 2);
+      rig.skipTo(rig.millis() + HOUR_MS / 2);
       story.add("half an hour");
     }
     Request request = randomCall(random, step);

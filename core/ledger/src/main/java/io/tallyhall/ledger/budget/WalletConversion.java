@@ -91,7 +91,9 @@ record WalletConversion(Account home, long nowMs) {
     Opening.OpeningTab tab =
         opening.add(
             new Terms(limit, periodOf(place), pool.size(), home.kind(limit).isSoft(), rollover),
-            new Usage(standing.work(), sum.held(), sum.openHolds()), refunded, pool.granted() > 0 || endedCredit(pool, refunded) > 0);
+            new Usage(standing.work(), sum.held(), sum.openHolds()),
+            refunded,
+            pool.granted() > 0 || endedCredit(pool, refunded) > 0);
     Payers work = payers(place, standing.used(), refunded);
     Payers all = payers(place, Math.min(pool.cap(), standing.used() + standing.held()), refunded);
     tab.paidBySize(share(ownSize(pool), work.size, all.size));

@@ -96,9 +96,7 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
   private boolean enter(Limit live, long startMs) {
     Allotment pool = keeper.home.touch(live.id(), startMs);
     Pool own = pool.pool();
-    boolean isPlain =
-        own.hasOnlyItsSize() && own.cap() == own.size()
-            && pool.arrears() == 0;
+    boolean isPlain = own.hasOnlyItsSize() && own.cap() == own.size() && pool.arrears() == 0;
     if (!isPlain && !keeper.knowsOrAsks(pool)) {
       return false;
     }

@@ -199,7 +199,8 @@ public final class WalletKeeper {
     if (!pool.talliedUsage().equals(Usage.NONE)) {
       purse.noteKeyAt(entryMs);
     }
-    wallet.refund(terms.key(), Long.MAX_VALUE, pool.pool().adjustments().refunded(), purse.nextSpan());
+    wallet.refund(
+        terms.key(), Long.MAX_VALUE, pool.pool().adjustments().refunded(), purse.nextSpan());
   }
 
   void enter(Limit limit, Allotment pool, long size, @Nullable CounterKey predecessor) {

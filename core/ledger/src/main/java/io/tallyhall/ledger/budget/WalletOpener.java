@@ -148,10 +148,12 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
                     || it.pool().credits().isLending());
     // Holders may have forgotten the oldest.
     if (!knowsOrAsks(
-        keeper,
-        places.stream().filter(it -> !Periods.isSettled(it.allotment().period(), atMs)).toList())
- || places.stream().anyMatch(it -> it.allotment().pool().isBeingCut())) {
- return false;
+            keeper,
+            places.stream()
+                .filter(it -> !Periods.isSettled(it.allotment().period(), atMs))
+                .toList())
+        || places.stream().anyMatch(it -> it.allotment().pool().isBeingCut())) {
+      return false;
     }
     purse.reachedMs = atMs;
     purse.state = Purse.State.OPEN;
@@ -163,13 +165,13 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
   private void convert(WalletKeeper keeper, List<CreditPools.Place> places, long atMs) {
     List<CreditPools.Place> begun = new ArrayList<>();
     CounterKey current = null;
- CreditPools.Place plain = null;
- for (CreditPools.Place place : places) {
+    CreditPools.Place plain = null;
+    for (CreditPools.Place place : places) {
       Period period = place.allotment().period();
       if (period.startMs() > atMs && !period.isEndless()) {
         place.allotment().dropGrants();
         keeper.noteKeyAt(place.allotment().talliedUsage().equals(Usage.NONE) ? 0 : entryMs);
-        } else if (!place.limit().live() || !period.contains(atMs)) {
+      } else if (!place.limit().live() || !period.contains(atMs)) {
         begun.add(place);
       } else if (fitsItsSize(place.allotment())) {
         plain = place;
@@ -179,9 +181,9 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
       }
     }
     keeper.adopt(begun, current);
- if (plain != null) {
- keeper.goOnWith(plain.limit(), plain.allotment());
- }
+    if (plain != null) {
+      keeper.goOnWith(plain.limit(), plain.allotment());
+    }
     if (!home.credits().ends().equals(home.limitSet().creditEnds())) {
       home.caps().announceCredit();
     }
@@ -189,7 +191,8 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
   }
 
   private static boolean fitsItsSize(Allotment pool) {
-    return pool.pool().hasOnlyItsSize() && Math.min(pool.talliedUsage().held(), pool.pool().cap()) <= pool.pool().size()
+    return pool.pool().hasOnlyItsSize()
+        && Math.min(pool.talliedUsage().held(), pool.pool().cap()) <= pool.pool().size()
         && pool.pool().adjustments().refunded() <= pool.talliedUsage().work();
   }
 

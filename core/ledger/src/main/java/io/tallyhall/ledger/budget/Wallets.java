@@ -106,11 +106,11 @@ public record Wallets(Account account) {
   }
 
   /** Whether a change that must wait may be made after one. */
- public boolean awaitACensus() {
- return account.isShared() && (areOpening() || !beingCounted().isEmpty());
- }
+  public boolean awaitACensus() {
+    return account.isShared() && (areOpening() || !beingCounted().isEmpty());
+  }
 
- /** The budgets whose holders home is waiting for. */
+  /** The budgets whose holders home is waiting for. */
   public List<Budget> beingCounted() {
     if (!account.limitSet().hasWallets() || !account.isShared()) {
       return List.of();

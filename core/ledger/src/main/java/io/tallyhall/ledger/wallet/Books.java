@@ -150,6 +150,17 @@ final class Books {
     }
   }
 
+  /** Before that size comes free. An older period's debt has it ahead of the open span. */
+  void keepForOlderDebt(Source size, long nextSpan) {
+    Tab current = current();
+    if (current != null
+        && current.size.equals(size)
+        && current.spans.getLast().paid > Math.max(0, size.left)
+        && tabs.stream().anyMatch(it -> !it.isCurrent() && it.size.equals(size) && it.debt() > 0)) {
+      closeSpan(nextSpan);
+    }
+  }
+
   /** Closes the open span, if there is one, and notes what its tab leaves. */
   void leaveCurrent(long nextSpan) {
     takeNumber(nextSpan);

@@ -16,6 +16,8 @@ record Counting(Books books, long nextSpan) {
     }
     if (change.held() > 0) {
       pledge(span, change.held());
+    } else if (!books.isOpen(span)) {
+      books.keepForOlderDebt(tab.size, nextSpan);
     }
     span.work += change.work();
     span.held += change.held();
@@ -102,6 +104,7 @@ record Counting(Books books, long nextSpan) {
   }
 
   private void refundClosed(Span span, long amount) {
+    books.keepForOlderDebt(span.tab.size, nextSpan);
     // Any of the span's keys may be the one that a taken-back grant did not pay for.
     Parts freed = span.parts.only(source -> !source.isTakenBack()).last(amount);
     Parts lost = span.parts.only(Source::isTakenBack).last(amount - freed.sum());

@@ -42,10 +42,11 @@ public final class Opening {
    * Adds a period after those that were current before it.
    *
    * @param usage with all its work, whether refunded or not
- * @param hasGrants if so, work and holds get a span each, so that no pledge is taken for a payment
+   * @param hasGrants if so, work and holds get a span each, so that no pledge is taken for a
+   *     payment
    */
   public OpeningTab add(Terms terms, Usage usage, long refunded, boolean hasGrants) {
- return new OpeningTab(terms, usage, refunded, hasGrants);
+    return new OpeningTab(terms, usage, refunded, hasGrants);
   }
 
   /** {@code current} is null unless one of the added periods is to be the current one. */
@@ -67,7 +68,7 @@ public final class Opening {
   }
 
   /** A period that is yet to be told who has paid for it. */
- public final class OpeningTab {
+  public final class OpeningTab {
     private final Tab tab;
     private final Span ofWork;
     private final Span ofHolds;

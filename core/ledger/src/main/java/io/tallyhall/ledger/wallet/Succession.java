@@ -20,7 +20,9 @@ record Succession(Books books, long nextSpan) {
       if (old != null) {
         share(old, tab);
       }
-    } else if (isCut) {
+    } else if (!isCut) {
+      books.keepForOlderDebt(tab.size, nextSpan);
+    } else if (tab.size.left - tab.spans.getLast().paid < tab.size.amount - terms.size()) {
       books.closeSpan(nextSpan);
     }
     tab.rollover = terms.rollover();

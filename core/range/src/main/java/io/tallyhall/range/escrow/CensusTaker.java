@@ -126,7 +126,8 @@ final class CensusTaker {
 
   /** Whether the overdue holds are waiting for credit to end or move, and so count as open. */
   boolean creditGoesFirst(Account account) {
-    return (account.hasCredit() || account.order().nextEventMs() <= time.nowMs()) && putOffEnds.areAllThatIsOverdue();
+    return (account.hasCredit() || account.order().nextEventMs() <= time.nowMs())
+        && putOffEnds.areAllThatIsOverdue();
   }
 
   /** A request that began to wait later would only be put off again. */
