@@ -40,8 +40,9 @@ record WalletCalls(Ledger ledger, Account account) {
     } else {
       inBudget.run();
     }
-    if (keeper != null) {
-      keeper.noteKeyAt(call.timeMs());
+    // A plain charge must leave the same state with a ChargeRows row as without.
+ if (keeper != null && (call instanceof Claim || route != WalletRoute.BY_BUDGET)) {
+ keeper.noteKeyAt(call.timeMs());
     }
     return route == WalletRoute.BY_WALLET;
   }

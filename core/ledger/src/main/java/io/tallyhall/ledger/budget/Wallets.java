@@ -135,9 +135,16 @@ public record Wallets(Account account) {
 
   /** Whether a new key of that time can no longer be counted there, and must claim again. */
   public boolean isClosedTo(int limit, Period period, long keyMs) {
-    Wallet wallet = account.purses.isEmpty() ? null : openFor(limit(limit));
+    Purse purse = account.purses.isEmpty() ? null : purseOf(limit(limit));
+    if (purse == null || !purse.isOpen()) {
+      return hasLeft(limit, period);
+    }
+    // Keys from after an expiry may have spent the size that it would have had first.
+    long expiryMs = requireNonNull(account.limitSet().walletOf(limit)).creditEndsAtMs();
     return hasLeft(limit, period)
-        || (wallet != null && (keyMs < wallet.spanNumber() || !limit(limit).live()));
+        || keyMs < purse.wallet.spanNumber()
+        || !limit(limit).live()
+        || (keyMs < expiryMs && expiryMs <= purse.latestKeyMs);
   }
 
   /** Whether a wallet has ended that period. */
