@@ -65,7 +65,7 @@ final class BudgetRules {
       long taken = period.leastTaken(heard + 1, heard + 1);
       // Holds may outlast a cut, but the last admission had to fit beside them.
       long sent = period.lastAdmissionFrom(heard);
-      long most = size.most(sent, heard + 1);
+      long most = period.mostAdmitted(sent, heard + 1);
       if (taken > most) {
         reporter.report(
             Promise.P5, heard, heard, "used + held was at least %d of %d".formatted(taken, most));
@@ -82,7 +82,7 @@ final class BudgetRules {
 
   private void allowedCheck(long from, long to, long amount) {
     long taken = period.leastTaken(from, to) + period.leastShortfall(from);
-    if (amount > 0 && taken + amount > size.most(from, to)) {
+    if (amount > 0 && taken + amount > period.mostAdmitted(from, to)) {
       reporter.report(
           Promise.P5, from, to, "a check allowed " + amount + ", which cannot have fitted");
     }

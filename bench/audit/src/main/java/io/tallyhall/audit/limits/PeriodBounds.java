@@ -39,6 +39,19 @@ final class PeriodBounds {
         - ended(Kind.LAPSED, from);
   }
 
+  /** Nothing is admitted beyond this. Grants come on top of what the size had paid before a cut. */
+  long mostAdmitted(long from, long to) {
+    long granted = size.mostGranted(to);
+    long most = size.most(from, to);
+    for (SizeBounds.Cut cut : size.cuts) {
+      if (granted > 0 && cut.first() <= to) {
+        long before = size.most(cut.first(), cut.heard()) - size.mostGranted(cut.heard());
+        most = Math.max(most, Math.min(before, mostTaken(cut.first(), cut.heard())) + granted);
+      }
+    }
+    return most;
+  }
+
   /** The least that was used or held at every moment between the ticks, repayments aside. */
   long leastTaken(long from, long to) {
     long taken =

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The least and the most that a limit's size plus its grants can have been in one period. Nothing
- * is admitted beyond that, although a cut leaves the period's limit at what is used and held.
+ * The least and the most that a limit's size plus its grants can have been in one period. A cut
+ * leaves the period's limit at what is used and held.
  */
 final class SizeBounds {
   /** A size that was put between {@code first} and {@code heard}, and replaced by {@code last}. */
@@ -85,6 +85,10 @@ final class SizeBounds {
       }
     }
     return most + granted.atMost(to);
+  }
+
+  long mostGranted(long to) {
+    return granted.atMost(to);
   }
 
   private boolean mayBeInForce(Span span, long from, long to) {

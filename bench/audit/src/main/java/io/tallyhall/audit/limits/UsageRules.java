@@ -129,7 +129,11 @@ final class UsageRules {
       return 0;
     }
     long taken = read.closed() ? read.used() : period.mostTaken(read.from(), read.to());
-    return Math.min(taken, period.size.most(BEGINNING, read.to()));
+    long withGrants =
+        Math.min(
+            taken + period.size.mostGranted(read.to()),
+            period.mostAdmitted(read.from(), read.to()));
+    return Math.min(Math.max(taken, withGrants), period.size.most(BEGINNING, read.to()));
   }
 
   private void limitFallsOnlyByCuts() {

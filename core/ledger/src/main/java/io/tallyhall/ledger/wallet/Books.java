@@ -156,7 +156,9 @@ final class Books {
     if (current != null
         && current.size.equals(size)
         && current.spans.getLast().paid > Math.max(0, size.left)
-        && tabs.stream().anyMatch(it -> !it.isCurrent() && it.size.equals(size) && it.debt() > 0)) {
+        && tabs.stream()
+            .anyMatch(
+                it -> !it.isCurrent() && !it.isFinal() && it.size.equals(size) && it.debt() > 0)) {
       closeSpan(nextSpan);
     }
   }

@@ -37,7 +37,10 @@ record Settlement(Books books) {
       books.pay(tab.spans, Span::debt, books.room(tab));
     }
     if (tab.soft && tab.debt() > 0) {
-      books.pay(tab.spans, Span::debt, unpledge(tab, tab.debt()));
+      Parts freed = unpledge(tab, tab.debt());
+      // What a size gets back pays for its cut first.
+      freed.set(size, Math.min(freed.of(size), books.spare().of(size)));
+      books.pay(tab.spans, Span::debt, freed);
     }
     if (size.rollsUpTo > 0 && size.left > 0 && isLastToShareItsSize(tab)) {
       roll(size, Math.clamp(size.rollsUpTo - books.rolledOver(), 0, size.left));
