@@ -143,12 +143,7 @@ public final class SoleLedger {
     int id = requireNonNull(before.find(terms.name(), terms.spec())).id();
     Limit old = predecessor == null ? null : before.find(terms.name(), predecessor);
     edit(
-        editor -> {
-          Limit limit = editor.put(terms, calendar.periodOf(id, ledger.timeMs()));
-          if (old != null) {
-            editor.succeed(old, limit);
-          }
-        });
+        editor -> editor.put(terms, calendar.periodOf(id, ledger.timeMs()), old));
   }
 
   /** Lowers that period's limit to its size and grants, as far as its usage allows. */

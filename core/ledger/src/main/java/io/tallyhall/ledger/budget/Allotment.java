@@ -254,7 +254,7 @@ public final class Allotment {
    * of it.
    */
   void conform(long size, long cap, long refundedRoom, long unpaid) {
-    long covered = soft ? Math.min(debt, cap) : Math.max(0, debt - unpaid);
+    long covered = soft ? Math.min(debt, cap - used) : Math.max(0, debt - unpaid);
     free += cap - pool.cap() - (covered - repaid);
     repaid = covered;
     setPool(new Pool(size, cap, 0, 0, false, Map.of(), Adjustments.NONE.refunding(refundedRoom)));
