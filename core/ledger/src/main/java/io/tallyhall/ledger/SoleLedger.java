@@ -142,8 +142,7 @@ public final class SoleLedger {
     LimitSet before = account().limitSet();
     int id = requireNonNull(before.find(terms.name(), terms.spec())).id();
     Limit old = predecessor == null ? null : before.find(terms.name(), predecessor);
-    edit(
-        editor -> editor.put(terms, calendar.periodOf(id, ledger.timeMs()), old));
+    edit(editor -> editor.put(terms, calendar.periodOf(id, ledger.timeMs()), old));
   }
 
   /** Lowers that period's limit to its size and grants, as far as its usage allows. */

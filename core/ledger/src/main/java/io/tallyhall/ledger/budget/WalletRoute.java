@@ -58,7 +58,9 @@ public enum WalletRoute {
       return stage == Tally.Stage.ABSENT && atMs < mark.creditEndsAtMs() ? WITHIN_SIZE : NOT_YET;
     }
     return stage == Tally.Stage.ABSENT
-            || (stage == Tally.Stage.OPEN && home.isShared() && mark.dueAtMs() <= keyMs)
+            || (stage == Tally.Stage.OPEN
+                && home.isShared()
+                && Math.max(mark.dueAtMs(), mark.openFromMs()) <= keyMs)
         ? WITHIN_SIZE
         : NOT_YET;
   }

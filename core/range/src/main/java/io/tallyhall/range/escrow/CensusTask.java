@@ -23,8 +23,8 @@ public final class CensusTask extends CensusListener {
     return new CensusTask(term, task, failed, true);
   }
 
-  /** The same, but it waits for one that counts no hold which is overdue now. */
-  public static CensusTask afterOverdueHolds(LeaderTerm term, Runnable task, Runnable failed) {
+  /** The same, but it waits for one that counts no hold which has expired by now. */
+  public static CensusTask afterExpiredHolds(LeaderTerm term, Runnable task, Runnable failed) {
     return new CensusTask(term, _ -> task.run(), failed, false);
   }
 
@@ -35,13 +35,16 @@ public final class CensusTask extends CensusListener {
 
   @Override
   protected long holdsEndedByMs(Account account) {
-    return takesAny ? 0 : sinceMs;
+    return 0;
   }
 
   @Override
   boolean tryAnswer(Account account, Census census, long timeMs) {
-    term.node().soon(() -> task.accept(census));
-    return true;
+    boolean suits = takesAny || sinceMs <= census.holdsEndedThroughMs();
+    if (suits) {
+      term.node().soon(() -> task.accept(census));
+    }
+    return suits;
   }
 
   @Override
