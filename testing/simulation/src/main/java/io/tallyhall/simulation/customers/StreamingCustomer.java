@@ -39,6 +39,8 @@ final class StreamingCustomer {
   private final List<Flow> released = new ArrayList<>();
   private final List<Flow> denied = new ArrayList<>();
   private final List<LimitUsage> bills = new ArrayList<>();
+  private final List<Request.Grant> topUps = new ArrayList<>();
+  private long spentOfTopUps;
   private long anchorMs;
   private boolean soft;
   private int openHolds;
@@ -64,6 +66,20 @@ final class StreamingCustomer {
   void turnSoftOrHard() {
     soft = !soft;
     put(() -> {});
+  }
+
+  /** It may be taken back while holds and work are spending it. */
+  void topUp() {
+    var grant = new Request.Grant(name, METER, "g" + ++keys, random.between(1, 500), Answer.NEVER);
+    callers.askUndated(
+        grant,
+        answer -> {
+          require(answer instanceof Answer.Granted, grant + " got " + answer);
+          topUps.add(grant);
+          if (random.chance(0.5)) {
+            callers.askUndated(new Request.TakeBack(name, METER, grant.key()), _ -> {});
+          }
+        });
   }
 
   void charge() {
@@ -95,7 +111,22 @@ final class StreamingCustomer {
                   .filter(flow -> flow.start < denial.end && flow.end > denial.start));
       require(taken + denial.amount > credit, denial + " was denied beside " + taken);
     }
-    readBillsFrom(anchorMs - MINUTE_MS);
+    takeBackTopUpsFrom(0);
+  }
+
+  /** With no hold open, each answer is all that no work has spent. */
+  private void takeBackTopUpsFrom(int index) {
+    if (index == topUps.size()) {
+      readBillsFrom(anchorMs - MINUTE_MS);
+      return;
+    }
+    Request.Grant grant = topUps.get(index);
+    callers.askUndated(
+        new Request.TakeBack(name, METER, grant.key()),
+        answer -> {
+          spentOfTopUps += grant.amount() - ((Answer.TakenBack) answer).amount();
+          takeBackTopUpsFrom(index + 1);
+        });
   }
 
   /** A read of a period that has not begun is refused. */
@@ -118,7 +149,7 @@ final class StreamingCustomer {
     long overage = bills.stream().mapToLong(LimitUsage::overage).sum();
     long left = balances.grants().stream().mapToLong(Answer.Balance::left).sum();
     require(
-        used + overage == sum(work.stream()) && used + left == credit,
+        used + overage == sum(work.stream()) && used + left == credit + spentOfTopUps,
         "%d were done and %d are left, but it reads %s".formatted(sum(work.stream()), left, bills));
     require(
         overage == 0 || left <= sum(released.stream()),
