@@ -13,6 +13,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
@@ -251,6 +252,32 @@ class WalletStoriesTest {
         new Request.PutLimit(SHOP, LIMIT, HOURLY.withPer(Per.SUBJECT), 9, null, 0).replacing());
     assertThat(rig.ask(Decide.record(SHOP, rig.keyIn(0), tokens(5))).status())
         .isEqualTo(Status.INVALID);
+  }
+
+  @Test
+  void aHoldThatGrowsThroughItsWalletStaysWithinItsSubjectsLimit() {
+    put(HOURLY, 1_000);
+    decided(rig, new Request.PutLimit(SHOP, "users", HOURLY.withPer(Per.SUBJECT), 50, null, 0));
+    Party ann = Party.of("ann");
+    allowed(Decide.reserve(SHOP, "stream", tokens(10), HOUR_MS).by(ann));
+    grant("paid", 500, Answer.NEVER);
+    rig.pass(2_000);
+    rig.usage();
+    Decide report = Decide.report(SHOP, "stream", tokens(5), HOUR_MS).growingTo(tokens(51));
+    assertThat(decided(rig, report)).extracting("grown").isEqualTo(false);
+  }
+
+  @Test
+  void aPlainChargeInTheOpenSpanNeedsNoOtherRange() {
+    put(HOURLY, 0);
+    grant("paid", 1_000_000, Answer.NEVER);
+    rig.pass(2_000);
+    LongStream.range(0, 10).forEach(_ -> charge(100));
+    rig.delivers = _ -> false;
+    commit(reserve(2), 1);
+    charge(1);
+    rig.delivers = _ -> true;
+    assertLeft(Map.of("paid", 998_998L), 998_998);
   }
 
   private void put(LimitSpec spec, long size) {

@@ -85,6 +85,7 @@ public final class Customers {
     spread(random.between(0, 30), durationNanos, streamer::charge);
     spread(random.between(4, 16), durationNanos, streamer::stream);
     spread(random.between(0, 3), durationNanos, streamer::turnSoftOrHard);
+    spread(random.between(0, 4), durationNanos, streamer::topUp);
     spread(random.between(10, 80), durationNanos, alerted::spend);
     spread(random.between(0, 4), durationNanos, alerted::grant);
     trial.grantTrial(
