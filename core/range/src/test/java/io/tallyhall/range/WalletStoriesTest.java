@@ -272,7 +272,10 @@ class WalletStoriesTest {
     put(HOURLY, 0);
     grant("paid", 1_000_000, Answer.NEVER);
     rig.pass(2_000);
-    LongStream.range(0, 10).forEach(_ -> charge(100));
+    for (int i = 0; i < 10; i++) {
+ charge(100);
+ rig.pass(10);
+ }
     rig.delivers = _ -> false;
     commit(reserve(2), 1);
     charge(1);
