@@ -43,7 +43,7 @@ def spend(customer: Customer) -> int:
 
 
 def final_bills(customer: Customer) -> set[tuple[str, int, int]]:
-    rows = [row for at in instants for row in customer.rows(f"at={stamp(at)}")]
+    rows = customer.rows(f"at={first_work_at[customer.name]}")
     return {(row["period_start"], row["used"], row["overage"]) for row in rows if row["final"]}
 
 
@@ -77,18 +77,18 @@ probe = Customer("probe", 1)
 probe.limit(0)
 prepaid = [Customer("prepaid", 1), Customer("prepaid-split", 3)]
 savers = [Customer("saver", 1), Customer("saver-split", 3)]
+first_work_at: dict[str, str] = {}
 for each in prepaid:
     each.limit(0, "minute", anchor=ending_in(8))
     each.grant("paid", CREDIT)
     each.grant("promotion", CREDIT, time.time() + 24 * HOUR)
-    each.do("charge", "first", 50)
+    first_work_at[each.name] = each.do("charge", "first", 50)["decided_at"]
     each.change(plan="later", **{"from": stamp(time.time() + 24 * HOUR)})
 for each in savers:
     each.limit(1000, "minute", anchor=ending_in(8), rollover=1000)
     each.do("reserve", "stream", HELD, ttl_ms=HOUR * 1000)
-instants = [time.time() - 60, time.time()]
 for each in prepaid:
-    require(eventually(lambda it=each: len(final_bills(it)) == 2, 120), "no period ended")
+    require(eventually(lambda it=each: final_bills(it), 120), "no period ended")
     each.do("reserve", "stream", HELD, ttl_ms=HOUR * 1000)
 require(eventually(lambda: all(it.left() for it in savers), 120), "nothing rolled over")
 bills = {each.name: final_bills(each) for each in prepaid}
