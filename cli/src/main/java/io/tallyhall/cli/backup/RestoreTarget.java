@@ -149,7 +149,7 @@ final class RestoreTarget {
       List<RestoreItem> rest = sorted.subList(done, sorted.size());
       Sent sent = send(Step.LOAD, rest.getFirst().position(), rest);
       for (RestoreItem item : rest.subList(0, sent.items())) {
-        if (item instanceof RestoreItem.OfEveryHolder shared) {
+        if (item instanceof RestoreItem.OfAccountPiece shared) {
           shareWithHolders(shared, sent.bounds());
         }
       }
@@ -213,7 +213,7 @@ final class RestoreTarget {
   }
 
   /** A later split shares the item by itself, but ranges that were split before need their own. */
-  private void shareWithHolders(RestoreItem.OfEveryHolder item, Bounds home) throws IOException {
+  private void shareWithHolders(RestoreItem.OfAccountPiece item, Bounds home) throws IOException {
     Position end = item.position().lastOfWorkspace();
     for (Bounds has = home; !has.contains(end); ) {
       Position holder = has.last().next();

@@ -6,6 +6,8 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.AccountCodec;
 import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.PastChange;
@@ -14,6 +16,8 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.subjects.SubjectRow;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +34,58 @@ public sealed interface RestoreItem {
     return null;
   }
 
-  /** For each range that has some of a workspace's positions. */
-  sealed interface OfEveryHolder extends RestoreItem {
+  /**
+   * Some of the bytes of a workspace's whole account, which may be larger than a log entry. From
+   * cluster format 7.
+   *
+   * @param number from 0
+   */
+  record OfAccountPiece(
+      Position position, String workspace, int number, boolean isLast, byte[] bytes)
+      implements RestoreItem {
+    private static final int MOST_BYTES = 128 << 10;
+
+    public OfAccountPiece {
+      Rules.checkWorkspace(workspace);
+      require(position.workspace() == Position.home(workspace).workspace());
+    }
+
+    public static List<OfAccountPiece> cut(Account whole) {
+      ByteWriter out = new ByteWriter();
+      AccountCodec.write(whole, () -> out);
+      List<OfAccountPiece> pieces = new ArrayList<>();
+      for (int from = 0; from < out.size(); from += MOST_BYTES) {
+        int to = Math.min(out.size(), from + MOST_BYTES);
+        pieces.add(
+            new OfAccountPiece(
+                whole.first(),
+                whole.name(),
+                pieces.size(),
+                to == out.size(),
+                Arrays.copyOfRange(out.array(), from, to)));
+      }
+      return pieces;
+    }
+
     /** For a range that begins inside the workspace. */
-    OfEveryHolder forHolder(Position holder);
+    public OfAccountPiece forHolder(Position holder) {
+      return new OfAccountPiece(holder, workspace, number, isLast, bytes);
+    }
+
+    void writeFields(ByteWriter out) {
+      position.write(out);
+      out.string(workspace).varint(number).bool(isLast).bytes(bytes);
+    }
+
+    static OfAccountPiece readFields(ByteReader in) {
+      return new OfAccountPiece(
+          Position.read(in), in.string(), in.upTo(Integer.MAX_VALUE - 1), in.bool(), in.bytes());
+    }
   }
 
-  /** A workspace's limits. */
+  /** A workspace's limits. Only older logs have this, and its periods, debts and alerts. */
   record OfAccount(Position position, String workspace, LimitSet limitSet, List<PastChange> changes)
-      implements OfEveryHolder {
+      implements RestoreItem {
     public OfAccount {
       Rules.checkWorkspace(workspace);
       require(
@@ -48,11 +95,6 @@ public sealed interface RestoreItem {
         require(limit.id() == id && limit.meter() == limitSet.indexOf(limit.spec().meter()));
         require(isAmount(limit.size()));
       }
-    }
-
-    @Override
-    public OfAccount forHolder(Position holder) {
-      return new OfAccount(holder, workspace, limitSet, List.of());
     }
   }
 
@@ -80,14 +122,9 @@ public sealed interface RestoreItem {
    * workspace. What those holds free must go to home. From cluster format 5.
    */
   record OfDebt(Position position, String workspace, int limit, Period period)
-      implements OfEveryHolder {
+      implements RestoreItem {
     public OfDebt {
       require(period.startMs() < period.endMs());
-    }
-
-    @Override
-    public OfDebt forHolder(Position holder) {
-      return new OfDebt(holder, workspace, limit, period);
     }
   }
 
@@ -200,7 +237,8 @@ public sealed interface RestoreItem {
     HISTORY,
     SUBJECT,
     PLAN,
-    ALERTS
+    ALERTS,
+    ACCOUNT_PIECE
   }
 
   default void write(ByteWriter out) {
@@ -232,6 +270,7 @@ public sealed interface RestoreItem {
         item.row.write(out.u8(Kind.SUBJECT.ordinal()).string(item.workspace));
         out.varint(item.dueMs);
       }
+      case OfAccountPiece item -> item.writeFields(out.u8(Kind.ACCOUNT_PIECE.ordinal()));
       case OfPlan item -> item.writeFields(out.u8(Kind.PLAN.ordinal()));
       case OfAlerts item -> {
         out.u8(Kind.ALERTS.ordinal()).string(item.workspace);
@@ -260,6 +299,7 @@ public sealed interface RestoreItem {
       case HOLD -> new OfHold(in.string(), Hold.read(in));
       case RECORD -> OfRecord.of(Position.read(in), in.varint(), in);
       case SUBJECT -> new OfSubject(in.string(), SubjectRow.read(in), in.varint());
+      case ACCOUNT_PIECE -> OfAccountPiece.readFields(in);
       case PLAN -> OfPlan.readFields(in);
       case ALERTS -> new OfAlerts(in.string(), Alerts.read(() -> in));
       case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));

@@ -14,7 +14,12 @@ import java.util.stream.Stream;
  * @param finishedAtMs keys first sent before this may have been decided, and lost
  * @param lostKeys what the backup itself lacked; at most one for each of its files and parts
  */
-public record RestoreState(Phase phase, long backup, long finishedAtMs, List<LostKeys> lostKeys) {
+public record RestoreState(
+    Phase phase,
+    long backup,
+    long finishedAtMs,
+    List<LostKeys> lostKeys,
+    ArrivingAccounts arriving) {
   /** The order is part of the disk format. */
   public enum Phase {
     NONE,
@@ -28,6 +33,10 @@ public record RestoreState(Phase phase, long backup, long finishedAtMs, List<Los
   static final RestoreState NONE = new RestoreState(Phase.NONE, 0, 0, List.of());
   static final RestoreState HAS_CLOSED_KEYS =
       new RestoreState(Phase.HAS_CLOSED_KEYS, 0, 0, List.of());
+
+  private RestoreState(Phase phase, long backup, long finishedAtMs, List<LostKeys> lostKeys) {
+    this(phase, backup, finishedAtMs, lostKeys, ArrivingAccounts.NONE);
+  }
 
   static RestoreState loading(long backup) {
     return new RestoreState(Phase.LOADING, backup, 0, List.of());
@@ -79,14 +88,21 @@ public record RestoreState(Phase phase, long backup, long finishedAtMs, List<Los
     }
     Stream<LostKeys> others = lostKeys.stream().filter(known -> !loss.covers(known));
     return new RestoreState(
-        phase, backup, finishedAtMs, Stream.concat(others, Stream.of(loss)).toList());
+        phase, backup, finishedAtMs, Stream.concat(others, Stream.of(loss)).toList(), arriving);
   }
 
-  /** It must end its piece. Lost keys exist only from cluster format 3 on. */
+  RestoreState with(ArrivingAccounts others) {
+    return new RestoreState(phase, backup, finishedAtMs, lostKeys, others);
+  }
+
+  /** It must end its piece. Lost keys exist only from cluster format 3 on, and pieces from 7. */
   void write(ByteWriter out) {
     out.u8(phase.ordinal()).fixed64(backup).varint(finishedAtMs);
-    if (!lostKeys.isEmpty()) {
+    if (!lostKeys.isEmpty() || !arriving.pieces().isEmpty()) {
       out.list(lostKeys, LostKeys::write);
+    }
+    if (!arriving.pieces().isEmpty()) {
+      out.list(arriving.pieces(), RestoreItem.OfAccountPiece::writeFields);
     }
   }
 
@@ -95,6 +111,8 @@ public record RestoreState(Phase phase, long backup, long finishedAtMs, List<Los
         in.oneOf(Phase.values()),
         in.fixed64(),
         in.varint(),
-        in.remaining() > 0 ? in.list(LostKeys::read) : List.of());
+        in.remaining() > 0 ? in.list(LostKeys::read) : List.of(),
+        new ArrivingAccounts(
+            in.remaining() > 0 ? in.list(RestoreItem.OfAccountPiece::readFields) : List.of()));
   }
 }

@@ -80,6 +80,10 @@ final class RestoreSteps {
   /** Skips a record that names a limit or meter which is not here, since no call could read it. */
   private void load(RestoreItem item) {
     switch (item) {
+      case RestoreItem.OfAccountPiece piece -> {
+        RestoreState state = ledger.restoreState();
+        ledger.setRestoreState(state.with(state.arriving().with(piece, ledger)));
+      }
       case RestoreItem.OfLostKeys lost ->
           ledger.setRestoreState(ledger.restoreState().with(lost.keys()));
       case RestoreItem.OfRecord(Position key, long sinceMs, KeyRecord.Bound binding, _)

@@ -14,7 +14,11 @@ import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.budget.Standing;
+import io.tallyhall.ledger.budget.UsageRows;
 import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.budget.WalletKeeper;
+import io.tallyhall.ledger.budget.WalletOpener;
+import io.tallyhall.ledger.budget.WholeAccount;
 import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.DenialGrounds;
@@ -23,6 +27,7 @@ import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.limits.WalletMark;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -67,8 +72,12 @@ public final class SoleLedger {
     return ledger.accounts().get(home, 0);
   }
 
-  /** When credit next ends or moves on. */
+  /** When credit next ends or moves on, or a wallet's period ends. */
   public long dueAtMs() {
+    return Math.min(account().wallets().dueAtMs(), olderCreditDueAtMs());
+  }
+
+  private long olderCreditDueAtMs() {
     CreditPools credits = account().credits();
     return account().hasCredit()
         ? credits.all().stream().mapToLong(credits::dueAtMs).min().orElse(Answer.NEVER)
@@ -79,6 +88,7 @@ public final class SoleLedger {
   public void advanceTo(long timeMs) {
     while (true) {
       settleCredit();
+      advanceWallets();
       long lookMs = account().hasAlerts() ? AlertRules.nextLookMs(account()) : Answer.NEVER;
       if (lookMs <= ledger.timeMs()) {
         lookForAlerts();
@@ -96,7 +106,7 @@ public final class SoleLedger {
 
   private void settleCredit() {
     long version = -1;
-    while (dueAtMs() <= ledger.timeMs() && version != account().roomVersion()) {
+    while (olderCreditDueAtMs() <= ledger.timeMs() && version != account().roomVersion()) {
       version = account().roomVersion();
       CreditPools credits = account().credits();
       credits.all().stream()
@@ -105,6 +115,17 @@ public final class SoleLedger {
           .distinct()
           .toList()
           .forEach(name -> settleCredit(name, ""));
+    }
+  }
+
+  private void advanceWallets() {
+    boolean goesOn = ledger.usesFormat7();
+    while (goesOn && (account().hasCredit() || account().wallets().dueAtMs() <= ledger.timeMs())) {
+      long version = account().roomVersion();
+      var walk = new CalendarWalk(account(), ledger.timeMs(), calendar::periodOf);
+      walk.opens().forEach(ledger::apply);
+      ledger.apply(walk.advance());
+      goesOn = account().roomVersion() > version;
     }
   }
 
@@ -142,12 +163,16 @@ public final class SoleLedger {
     LimitSet before = account().limitSet();
     int id = requireNonNull(before.find(terms.name(), terms.spec())).id();
     Limit old = predecessor == null ? null : before.find(terms.name(), predecessor);
+    requireReady(new WalletChanges(ledger, account()).prepare(terms, old));
     edit(editor -> editor.put(terms, calendar.periodOf(id, ledger.timeMs()), old));
   }
 
   /** Lowers that period's limit to its size and grants, as far as its usage allows. */
   public void cut(int limit, long timeMs) {
     open(limit, timeMs);
+    if (hasWallet(limit)) {
+      return;
+    }
     edit(
         editor -> {
           Account account = editor.account();
@@ -155,18 +180,42 @@ public final class SoleLedger {
           ResizeRule rule = ledger.usesFormat6() ? editor.rule() : ResizeRule.ANY_CHANGE_CUTS;
           pool.resize(pool.pool().size(), rule, account.roomVersion());
           account.settle(account.roomVersion());
+          Limit cut = account.limitSet().limit(limit);
+          if (ledger.usesFormat7() && cut.spec().takesGrants() && pool.pool().falls()) {
+            new WalletOpener(account, ledger.timeMs(), ledger.timeMs()).open(cut);
+          }
         });
   }
 
   public void delete(String name) {
     if (account().limitSet().live(name) != null) {
+      requireReady(new WalletChanges(ledger, account()).prepare(name));
       edit(editor -> editor.delete(name));
     }
   }
 
   /** As the deletion of the workspace does. */
   public void endCredit() {
-    edit(editor -> editor.account().caps().endCredit(ledger.timeMs()));
+    var wallets = new WalletChanges(ledger, account());
+    account().limitSet().remembered().stream()
+        .map(Limit::name)
+        .distinct()
+        .forEach(name -> requireReady(wallets.prepare(name)));
+    edit(
+        editor -> {
+          editor.account().caps().endCredit(ledger.timeMs());
+          wallets.endAllCredit();
+        });
+  }
+
+  private void requireReady(boolean isReady) {
+    if (!isReady) {
+      throw new AssertionError("a sole holder has to wait for a wallet of " + workspace);
+    }
+  }
+
+  public boolean hasWallet(int limit) {
+    return account().limitSet().walletOf(limit) != null;
   }
 
   private void edit(Consumer<LimitEditor> change) {
@@ -183,7 +232,12 @@ public final class SoleLedger {
   }
 
   public Answer takeBack(Request.TakeBack request) {
-    return ((Outcome.Changed) settleCredit(request.name(), request.key())).answer();
+    Outcome outcome =
+        ledger.usesFormat7()
+            ? ledger.apply(
+                new WalletCommand.TakeBack(home, workspace, request.name(), request.key()))
+            : settleCredit(request.name(), request.key());
+    return ((Outcome.Changed) outcome).answer();
   }
 
   public void refund(int limit, long amount, long billedAtMs) {
@@ -196,14 +250,35 @@ public final class SoleLedger {
   /** Bills work in the period of that instant, and returns how much of it fitted. */
   public long record(int limit, long timeMs, long amount) {
     open(limit, timeMs);
-    return amount - count(Use.RECORD, limit, timeMs, amount).overage(0);
+    if (admits(limit, timeMs)) {
+      return amount - count(Use.RECORD, limit, keyMs(limit, timeMs), amount).overage(0);
+    }
+    long owed = standing(limit, timeMs).overage();
+    edit(
+        editor ->
+            WholeAccount.addLateWork(editor.account(), limit, timeMs, amount, ledger.timeMs()));
+    return amount - Math.clamp(standing(limit, timeMs).overage() - owed, 0, amount);
+  }
+
+  /** False if a wallet has left that period, so that a line's time must be a little off. */
+  public boolean admits(int limit, long timeMs) {
+    return !WholeAccount.isClosed(account().preview(limit, timeMs));
+  }
+
+  /** A key in the millisecond of a change lies in the span after it. */
+  private long keyMs(int limit, long timeMs) {
+    WalletMark mark = account().limitSet().walletOf(limit);
+    return mark != null && account().peek(limit, timeMs).period().contains(mark.openFromMs())
+        ? Math.max(timeMs, mark.openFromMs())
+        : timeMs;
   }
 
   /** Returns its key. A hard limit must have that much {@link #free}. */
   public Position hold(int limit, long timeMs, long amount) {
     open(limit, timeMs);
-    count(Use.HOLD, limit, timeMs, amount);
-    return nameHold(limit, timeMs, amount);
+    long keyMs = keyMs(limit, timeMs);
+    count(Use.HOLD, limit, keyMs, amount);
+    return nameHold(limit, keyMs, amount);
   }
 
   /** Gives a key to a hold that the account counts already. */
@@ -246,17 +321,24 @@ public final class SoleLedger {
   }
 
   public long free(int limit, long timeMs) {
-    return account().preview(limit, timeMs).free();
+    return admits(limit, timeMs) ? account().preview(limit, timeMs).free() : 0;
   }
 
   public Standing standing(int limit, long timeMs) {
     Allotment pool = account().preview(limit, timeMs);
-    return account().kind(limit).read(pool.pool().cap(), pool.counters(), pool.repaid());
+    return account().hasPeriod(limit, timeMs)
+        ? UsageRows.standing(account(), account().budgetAt(limit, timeMs), pool.counters())
+        : new Standing(pool.pool().cap(), 0, 0, 0);
   }
 
-  /** What is left of that name's credit, by key, and of its current period's grants in all. */
+  /** By key, what is left of that name's grants. Before format 7, plain ones count as one. */
   public Map<String, Long> balances(String name) {
     Map<String, Long> left = new TreeMap<>();
+    WalletKeeper.all(ledger.accounts().edit(account()), ledger.timeMs())
+        .forEach(WalletKeeper::countOpenSpan);
+    account().wallets().of(name).stream()
+        .flatMap(wallet -> wallet.balances().stream())
+        .forEach(it -> left.put(it.grant().key(), it.left()));
     for (CreditPools.Place place : account().credits().withGrants(name)) {
       Period period = place.allotment().period();
       if (place.credits().shares() > 0

@@ -24,6 +24,10 @@ record Call(MergedBudget budget, Work work, long amount, long fitted, long size,
     return size - amount;
   }
 
+  Call endingAtOnce() {
+    return new Call(budget, work, amount, fitted, 0, start());
+  }
+
   Call holding(long otherSize) {
     return new Call(budget, work, amount, fitted, otherSize, end);
   }

@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.wallet.Grant;
+import io.tallyhall.ledger.wallet.Restatement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +33,8 @@ final class ImagedHomes {
     timeMs = imageTimeMs;
   }
 
-  Alerts alerts() {
-    return homes.isEmpty() ? Alerts.NONE : homes.getFirst().alerts();
+  @Nullable Account last() {
+    return homes.isEmpty() ? null : homes.getFirst();
   }
 
   LimitSet limits() {
@@ -61,6 +64,9 @@ final class ImagedHomes {
   Map<String, KnownGrant> grants(String name) {
     Map<String, KnownGrant> grants = new HashMap<>();
     for (Account home : homes) {
+      home.wallets().of(name).stream()
+          .flatMap(it -> Restatement.grantsOf(it).stream())
+          .forEach(it -> grants.put(it.key(), knownGrant(home, name, it)));
       for (Limit limit : home.limitSet().namesakes(name)) {
         for (Allotment each : home.periods(limit.id()).unpacked()) {
           each.pool()
@@ -87,6 +93,16 @@ final class ImagedHomes {
     return grants;
   }
 
+  /** A plain grant is known for as long as its period. */
+  private static KnownGrant knownGrant(Account home, String name, Grant grant) {
+    return home.limitSet().namesakes(name).stream()
+        .map(limit -> new Budget(limit.id(), grant.grantedInMs()))
+        .filter(budget -> grant.expiresAtMs() == null && home.has(budget))
+        .map(budget -> KnownGrant.in(home.peek(budget).period(), grant.amount()))
+        .min(Comparator.comparingLong(KnownGrant::keptThroughMs))
+        .orElse(new KnownGrant(grant.amount(), grant.grantedInMs(), Answer.NEVER / 2));
+  }
+
   boolean isLost() {
     return homes.isEmpty();
   }
@@ -110,7 +126,9 @@ final class ImagedHomes {
 
   /** Whether a limit of that name had credit or a rollover. */
   boolean hasCredit(String name) {
-    return !homes.isEmpty() && !homes.getFirst().credits().of(name).isEmpty();
+    return !homes.isEmpty()
+        && (!homes.getFirst().credits().of(name).isEmpty()
+            || homes.getFirst().wallets().haveCredit(name));
   }
 
   /** The newest that has the period stored, or else the limit. Null if none has. */

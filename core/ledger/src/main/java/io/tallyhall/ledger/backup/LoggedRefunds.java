@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Party;
@@ -15,6 +17,7 @@ import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +39,10 @@ final class LoggedRefunds {
   private final Collection<WorkLine> lines;
   private final Map<String, Long> refundedAtMs;
   private final Map<String, Bill> loggedBills = new HashMap<>();
+
+  /** By key, oldest first, the late reports that the backup lacks. */
+  private final Map<String, List<WorkLine>> lateReports = new HashMap<>();
+
   private final Map<Position, Made> made = new TreeMap<>();
 
   LoggedRefunds(String workspace, WorkBiller biller) {
@@ -51,6 +58,14 @@ final class LoggedRefunds {
    */
   void noteBill(WorkLine line, @Nullable Hold hold) {
     Long untilMs = refundedAtMs.get(line.key());
+    ReportedWork.Bill part = biller.reported().billOf(line);
+    if (untilMs != null
+        && line.timeMs() <= untilMs
+        && part != null
+        && part.isAddition()
+        && part.inBackup() == null) {
+      lateReports.computeIfAbsent(line.key(), _ -> new ArrayList<>()).add(line);
+    }
     if (untilMs != null && (line.timeMs() <= untilMs || !loggedBills.containsKey(line.key()))) {
       loggedBills.merge(
           line.key(),
@@ -98,12 +113,36 @@ final class LoggedRefunds {
         throw new InvalidRequestException(
             "the refund exceeds what its key has billed; add the line of that work");
       }
-      count(line, bill, cost);
+      countEachPart(line, bill, cost);
     }
     if (bill != null && cost != null && fate != Fate.OLDER_THAN_KEYS) {
       made.put(line.position(), new Made(line, cost, bill.work.beyond(line.amounts()).isZero()));
     }
     return fate;
+  }
+
+  /** From cluster format 7 it takes the key's late reports first, each as of its own time. */
+  private void countEachPart(WorkLine line, Bill bill, Cost cost) {
+    List<Bill> parts = new ArrayList<>(List.of(bill));
+    if (budgets.changeRule() != ChangeRule.FORMAT_6) {
+      work.additionsAt(line.position())
+          .forEach(
+              it ->
+                  parts.add(
+                      new Bill(
+                          budgets.limitSet().amountsOf(it.asked()), it.decidedAtMs(), bill.party)));
+      lateReports
+          .getOrDefault(line.key(), List.of())
+          .forEach(it -> parts.add(new Bill(it.amounts(), it.timeMs(), bill.party)));
+    }
+    Cost rest = cost;
+    for (Bill part : parts.reversed()) {
+      Cost left = rest.beyond(requireNonNullElse(budgets.limitSet().costOf(part.work), cost));
+      if (!left.equals(rest)) {
+        count(line, part, rest.beyond(left).withoutZeros());
+      }
+      rest = left;
+    }
   }
 
   private void count(WorkLine line, Bill bill, Cost cost) {

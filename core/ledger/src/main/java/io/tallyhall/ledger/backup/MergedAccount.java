@@ -1,15 +1,19 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.BudgetCounters;
-import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.budget.Refunded;
+import io.tallyhall.ledger.budget.WholeAccount;
+import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.wallet.Restatement;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -24,6 +28,10 @@ final class MergedAccount {
   /** The calls that are open then, each with what it holds. */
   final List<Call> holds = new ArrayList<>();
 
+  /** The others. */
+  final List<Call> ended = new ArrayList<>();
+
+  private final WholeAccount whole;
   private final Guess guess;
   private final ObjLongConsumer<Call> fitted;
 
@@ -39,50 +47,41 @@ final class MergedAccount {
       ObjLongConsumer<Call> fitted) {
     this.guess = guess;
     this.fitted = fitted;
-    Position home = Position.home(workspace);
-    account = new Account(workspace, home, HolderName.of(home, 0), false);
-    account.adopt(budgets.limitsAtTheStart());
-    account.settle(account.roomVersion());
-    account.setAlerts(budgets.homes().alerts());
+    whole = new WholeAccount(workspace, budgets.limitsAtTheStart(), budgets.homes().last());
     Map<MergedBudget, List<Call>> byBudget =
         earlier.stream().collect(Collectors.groupingBy(Call::budget));
     for (MergedBudget budget : budgets.periods().all()) {
-      if (budget.isImaged || byBudget.containsKey(budget)) {
-        add(
-            budget,
-            budgets.poolAtTheStart(budget),
-            byBudget.getOrDefault(budget, List.of()),
-            budgets.startMs());
+      List<Call> calls = byBudget.getOrDefault(budget, List.of());
+      Restatement wallet = whole.walletOf(budget.limit, budget.period);
+      if (wallet != null) {
+        add(budget, budgets.poolAtTheStart(budget).size(), wallet, calls);
+      } else if (budget.isImaged || !calls.isEmpty()) {
+        add(budget, budgets.poolAtTheStart(budget), calls);
       }
     }
+    account = whole.finish(budgets.startMs());
   }
 
   /** The room goes first to what surely had it. */
-  private void add(MergedBudget budget, Pool imaged, List<Call> calls, long startMs) {
-    BudgetCounters counted = budget.counters();
-    long used = counted.used();
-    long work = MergedBudget.sum(used, counted.overage());
-    List<Call> open = new ArrayList<>();
-    List<Call> done = new ArrayList<>();
-    calls.forEach(call -> (call.holds() ? open : done).add(call));
+  private void add(MergedBudget budget, Pool imaged, List<Call> calls) {
+    List<Call> done = calls.stream().filter(call -> !call.holds()).toList();
+    long used = budget.counters().used();
     long surelyUsed =
         used + sumOf(done, it -> it.work().kind() == Work.Kind.UNDATED_USAGE ? it.fitted() : 0);
     long cap = Math.max(imaged.cap(), surelyUsed);
     used = Math.min(cap, used + sumOf(done, Call::fitted));
-    long held = hold(open, budget.isSoft() ? Rules.MAX_AMOUNT : cap - used);
+    List<Call> open =
+        hold(
+            calls.stream().filter(Call::holds).toList(),
+            budget.isSoft() ? Rules.MAX_AMOUNT : cap - used);
+    long held = sumOf(open, Call::size);
     long room = cap - used - (budget.isSoft() ? 0 : held);
-    long unclaimed = room - counted.overage();
-    for (Call call : done) {
-      long more = Math.clamp(unclaimed, 0, call.amount() - call.fitted());
-      unclaimed -= more;
-      fitted.accept(call, budget.isSoft() ? call.amount() : call.fitted() + more);
-      work = MergedBudget.sum(work, call.amount());
-    }
+    long work = end(budget, done, room);
     // Nothing may be free beside overage or a cut.
     long owed = imaged.owed() + cap - imaged.cap();
     long fallen = Math.min(room, owed);
     long paid = Math.min(room - fallen, work - used);
-    account.restore(
+    whole.add(
         budget.limit,
         budget.period,
         new Pool(
@@ -99,34 +98,105 @@ final class MergedAccount {
             held,
             open.size(),
             work - used - paid,
-            counted.refunded()),
-        startMs);
+            budget.counters().refunded()));
+  }
+
+  private void add(MergedBudget budget, long size, Restatement wallet, List<Call> calls) {
+    var period = new CounterKey(budget.limit, budget.period.endMs());
+    List<Call> done = new ArrayList<>();
+    List<Call> ofOpenSpan = new ArrayList<>();
+    Map<Restatement.Closed, List<Call>> ofClosedSpans = new LinkedHashMap<>();
+    for (Call call : calls) {
+      Restatement.Closed span = wallet.closedSpanOf(period, call.work().timeMs());
+      if (span == null) {
+        (call.holds() ? ofOpenSpan : done).add(call);
+      } else if (call.work().kind() == Work.Kind.AT_ONCE) {
+        done.add(call);
+      } else {
+        ofClosedSpans.computeIfAbsent(span, _ -> new ArrayList<>()).add(call);
+      }
+    }
+    List<Call> open = new ArrayList<>();
+    ofClosedSpans.forEach(
+        (span, some) -> open.addAll(hold(stillOpen(span, some, done), span.held())));
+    long room = wallet.roomForHolds(period, budget.counters().used() + sumOf(done, Call::fitted));
+    List<Call> newest = hold(ofOpenSpan, budget.isSoft() ? Rules.MAX_AMOUNT : room);
+    open.addAll(newest);
+    long work = end(budget, done, room - sumOf(newest, Call::size));
+    Refunded refunded = budget.counters().refunded();
+    wallet.restate(
+        period,
+        work,
+        refunded.room(),
+        open.stream().map(it -> new Restatement.Held(it.work().timeMs(), it.size())).toList());
+    long held = sumOf(open, Call::size);
+    whole.add(
+        budget.limit,
+        budget.period,
+        new Pool(size, budget.isSoft() ? 0 : held, 0, 0, false, Map.of()),
+        new BudgetCounters(0, 0, held, open.size(), work, refunded));
+  }
+
+  /** The wallet knows how many of a closed span's holds are open, but not which. */
+  private List<Call> stillOpen(Restatement.Closed span, List<Call> calls, List<Call> done) {
+    long sign = guess.holds() == Guess.Holds.BRIEF ? -1 : 1;
+    Set<Work> open =
+        calls.stream()
+            .map(Call::work)
+            .distinct()
+            .filter(work -> work.hasUnknownSize() || work.size() <= span.held())
+            .sorted(
+                Comparator.comparing((Work it) -> it.kind() != Work.Kind.OPEN_HOLD)
+                    .thenComparing(
+                        it -> guess.holds() == Guess.Holds.LONG_AND_SMALL || !it.isImagedHold())
+                    .thenComparingLong(it -> sign * it.timeMs()))
+            .limit(span.holds())
+            .collect(Collectors.toSet());
+    for (Call call : calls) {
+      if (!open.contains(call.work())) {
+        done.add(call.endingAtOnce());
+      }
+    }
+    return calls.stream().filter(call -> open.contains(call.work())).toList();
+  }
+
+  /** Returns all the period's work. {@code room} is what the sure part of it leaves. */
+  private long end(MergedBudget budget, List<Call> done, long room) {
+    BudgetCounters counted = budget.counters();
+    long unclaimed = room - counted.overage();
+    for (Call call : done) {
+      long more = Math.clamp(unclaimed, 0, call.amount() - call.fitted());
+      unclaimed -= more;
+      fitted.accept(call, budget.isSoft() ? call.amount() : call.fitted() + more);
+    }
+    ended.addAll(done);
+    return counted.used() + MergedBudget.sum(counted.overage(), sumOf(done, Call::amount));
   }
 
   /**
    * A hold may have been released after its image, and its budget spent before a later one.
-   * Counting both would raise the limit, so such a hold ends at once. Returns what they all hold.
+   * Counting both would raise the limit, so such a hold ends at once.
    */
-  private long hold(List<Call> open, long room) {
-    long left = room;
-    long promised = sumOf(open, Call::leastSize);
+  private List<Call> hold(List<Call> wanted, long room) {
+    List<Call> open = new ArrayList<>(wanted);
     open.sort(
         Comparator.comparing((Call it) -> it.work().kind() != Work.Kind.OPEN_HOLD)
             .thenComparing(
                 it ->
                     it.amount() == 0
                         && (guess.holds() == Guess.Holds.BRIEF || !it.work().isImagedHold())));
-    for (Call call : open) {
+    long left = room;
+    long promised = sumOf(open, Call::leastSize);
+    for (int i = 0; i < open.size(); i++) {
+      Call call = open.get(i);
       promised -= call.leastSize();
       long size = Math.min(left, Math.clamp(left - promised, call.leastSize(), call.size()));
-      if (size < call.size() && call.work().kind() == Work.Kind.OPEN_HOLD) {
-        holds.add(new Call(call.budget(), call.work(), call.amount(), 0, 0, call.start()));
-      } else {
-        holds.add(call.holding(size));
-        left -= size;
-      }
+      boolean hasEnded = size < call.size() && call.work().kind() == Work.Kind.OPEN_HOLD;
+      open.set(i, hasEnded ? call.endingAtOnce() : call.holding(size));
+      left -= open.get(i).size();
     }
-    return room - left;
+    holds.addAll(open);
+    return open;
   }
 
   private static long sumOf(List<Call> calls, ToLongFunction<Call> part) {

@@ -57,7 +57,7 @@ final class Trial {
         new SoleLedger(
             start.account, budgets.format(), budgets.startMs(), budgets.periods()::periodToOpen);
     calls = new TrialCalls(ledger, schedule, this::noteFit);
-    earlier.stream().filter(call -> !call.holds()).forEach(calls::noteFitted);
+    start.ended.forEach(calls::noteFitted);
     start.holds.forEach(calls::resume);
     hasDueEvents = ledger.dueAtMs() <= endMs;
     run(events, new ArrayDeque<>(later), last);
@@ -115,20 +115,30 @@ final class Trial {
     MergedBudget counted = requireNonNullElse(event.predecessor, reading.budget());
     Standing before = counted.standingIn(ledger);
     long unlogged =
-        event.kind == Event.Kind.CUTS && !counted.isSoft()
+        event.kind == Event.Kind.CUTS && !counted.isSoft() && !ledger.hasWallet(counted.limit)
             ? reading.limit() - before.used() - before.held()
             : schedule.unloggedHoldAt(event);
     unlogged = counted.isSoft() ? unlogged : Math.min(unlogged, ledger.free(counted.limit, timeMs));
-    Position hold = unlogged > 0 ? ledger.hold(counted.limit, timeMs, unlogged) : null;
+    Position hold =
+        unlogged > 0 && ledger.admits(counted.limit, timeMs)
+            ? ledger.hold(counted.limit, timeMs, unlogged)
+            : null;
     event.action.makeOn(ledger);
     ledger.advanceTo(timeMs);
-    check(event, reading);
+    check(
+        event,
+        reading,
+        event.kind == Event.Kind.CUTS
+            && ledger.hasWallet(counted.limit)
+            && !counted.isSoft()
+            && reading.limit() <= before.limit());
     if (hold != null) {
       ledger.commit(hold, 0);
     }
   }
 
-  private void check(Event event, Event.Reading reading) {
+  /** {@code mayHideAHold} if a hold that is in no log can explain a limit up to the one before. */
+  private void check(Event event, Event.Reading reading, boolean mayHideAHold) {
     Standing row = reading.budget().standingIn(ledger);
     if (event.predecessor != null && row.limit() > reading.limit()) {
       schedule.noteUnloggedHold(event, row.limit() - reading.limit());
@@ -142,7 +152,9 @@ final class Trial {
     if (!reading.budget().isSoft()) {
       lastLimits.put(reading.budget(), reading.limit());
     }
-    if (reading.limit() < row.limit() || reading.limit() > highest || cameTooEarly) {
+    if (reading.limit() < row.limit()
+        || (reading.limit() > highest && !mayHideAHold)
+        || cameTooEarly) {
       String missing = "a change that explains the period_limit of " + event.place;
       contradictions.add(
           new Contradiction(

@@ -104,7 +104,7 @@ final class TrialCalls {
   private void admit(Call call, long promised) {
     int limit = call.budget().limit;
     long timeMs = call.work().timeMs();
-    if (!call.holds()) {
+    if (!call.holds() || !ledger.admits(limit, timeMs)) {
       noteEnd(call, ledger.record(limit, timeMs, call.amount()));
       return;
     }

@@ -624,7 +624,7 @@ public final class Allotment {
     links.put(peer, totals);
   }
 
-  private void setPool(Pool changed) {
+  void setPool(Pool changed) {
     pool = changed;
     falls = changed.falls();
   }

@@ -9,6 +9,7 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.EndedHold;
 import io.tallyhall.ledger.Fit;
@@ -18,6 +19,8 @@ import io.tallyhall.ledger.LedgerMerge;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.budget.AccountCodec;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Proof;
@@ -60,7 +63,9 @@ class ImageMergerTest {
     assertThat(merge(home, holder))
         .contains(
             new RestoreItem.OfRecord(HOLDER.next(), NOW_MS, new KeyRecord.Charged(NOW_MS, cost)))
-        .anyMatch(item -> item instanceof RestoreItem.OfPeriod day && day.counters().used() == 60);
+        .flatMap(ImageMergerTest::countersIn)
+        .extracting(BudgetCounters::used)
+        .containsExactly(60L);
   }
 
   @Test
@@ -99,8 +104,8 @@ class ImageMergerTest {
     home.split(slice);
 
     assertThat(merge(home, holder))
-        .filteredOn(RestoreItem.OfPeriod.class::isInstance)
-        .extracting(item -> ((RestoreItem.OfPeriod) item).counters().used())
+        .flatMap(ImageMergerTest::countersIn)
+        .extracting(BudgetCounters::used)
         .containsExactly(60L);
   }
 
@@ -155,7 +160,9 @@ class ImageMergerTest {
     merger.noteCutLog(Bounds.ALL, NOW_MS);
 
     assertThat(merger.add(Bounds.ALL, pieces, Bounds.ALL))
-        .anyMatch(item -> item instanceof RestoreItem.OfPeriod day && day.counters().used() == 60);
+        .flatMap(ImageMergerTest::countersIn)
+        .extracting(BudgetCounters::used)
+        .containsExactly(60L);
     assertThat(merger.report().unsure).hasSize(1);
   }
 
@@ -187,8 +194,7 @@ class ImageMergerTest {
     } else {
       assertThat(merger.report().undetermined).isEmpty();
       assertThat(items)
-          .filteredOn(RestoreItem.OfPeriod.class::isInstance)
-          .extracting(item -> ((RestoreItem.OfPeriod) item).counters())
+          .flatMap(ImageMergerTest::countersIn)
           .containsExactly(new BudgetCounters(0, 800, 0, 0, 5));
     }
   }
@@ -237,6 +243,17 @@ class ImageMergerTest {
     WorkLog work = new WorkLog(lines, key -> "record of " + key);
     return new ImageMerger(
         new MergeInput(work, List.of(), List.of(), 0, nowMs, calendar, 0, List.of(), 0));
+  }
+
+  /** Those of each period of the first limit, if the item is a whole account. */
+  private static List<BudgetCounters> countersIn(RestoreItem item) {
+    if (!(item instanceof RestoreItem.OfAccountPiece piece)) {
+      return List.of();
+    }
+    ByteReader in = new ByteReader(piece.bytes());
+    return AccountCodec.read(() -> in, NOW_MS).periods(0).all().stream()
+        .map(Allotment::counters)
+        .toList();
   }
 
   private static List<byte[]> piecesOf(Ledger range) {

@@ -1,0 +1,118 @@
+package io.tallyhall.ledger.wallet;
+
+import io.tallyhall.ledger.limits.CounterKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a backup's wallet into line with the usage that a restore keeps. A split workspace's home
+ * is copied after its holders, so the wallet may have counted calls that their images lack, and may
+ * not yet have been told of others. Where the two agree, nothing changes.
+ */
+public final class Restatement {
+  /** An open hold, whose key has that span number. */
+  public record Held(long keysSpan, long amount) {}
+
+  /** What the wallet knows to be still held in a closed span, since home ends all such holds. */
+  public record Closed(long number, long held, long holds) {}
+
+  private final Books books;
+  private final Map<Tab, List<Held>> kept = new HashMap<>();
+
+  public Restatement(Wallet wallet) {
+    books = wallet.books();
+  }
+
+  /** All whose keys it knows. */
+  public static List<Grant> grantsOf(Wallet wallet) {
+    return wallet.books().sources.stream()
+        .filter(source -> !source.key.isEmpty() && source.kind != Source.Kind.ROLLOVER)
+        .map(Grant::of)
+        .toList();
+  }
+
+  /** Null for a key of the open span. */
+  public @Nullable Closed closedSpanOf(CounterKey period, long keysSpan) {
+    List<Span> spans = tab(period).spansOf(keysSpan);
+    if (spans.isEmpty()) {
+      return new Closed(-1, 0, 0);
+    }
+    Span span = spans.getFirst();
+    return books.isOpen(span) ? null : new Closed(span.number, span.held, span.holds);
+  }
+
+  /** The most that the open span can hold, if the period has used at least that much. */
+  public long roomForHolds(CounterKey period, long used) {
+    Tab tab = tab(period);
+    long closedUsed = tab.refunded + tab.sum(span -> books.isOpen(span) ? 0 : span.used());
+    long closedHeld = tab.sum(span -> books.isOpen(span) ? 0 : span.held);
+    return Math.max(
+        0, tab.taken() + books.room(tab).sum() - closedHeld - Math.max(used, closedUsed));
+  }
+
+  /**
+   * @param work all of the period's, whether refunded or not
+   * @param holds within what {@link #closedSpanOf} and {@link #roomForHolds} allow
+   */
+  public void restate(CounterKey period, long work, long refunded, List<Held> holds) {
+    Tab tab = tab(period);
+    kept.put(tab, holds);
+    for (Span span : tab.spans) {
+      span.held = 0;
+      span.holds = 0;
+    }
+    for (Held hold : holds) {
+      Span span = tab.spansOf(hold.keysSpan).getFirst();
+      span.held += hold.amount;
+      span.holds++;
+    }
+    tab.refunded = Math.min(work, refunded);
+    addWork(period, work - tab.refunded - tab.sum(span -> span.work));
+    if (tab.isCurrent() && !tab.soft) {
+      Span open = tab.spans.getLast();
+      open.paid = Math.max(open.paid, open.held);
+    }
+  }
+
+  /** Counts it in the period's last span. A negative amount comes off the newest spans. */
+  public void addWork(CounterKey period, long amount) {
+    Tab tab = tab(period);
+    if (tab.spans.isEmpty()) {
+      tab.spans.add(new Span(tab, tab.firstSpan));
+    }
+    long rest = amount;
+    for (Span span : tab.spans.reversed()) {
+      long part = Math.max(rest, -span.work);
+      span.work += part;
+      rest -= part;
+      if (books.isOpen(span)) {
+        span.paid = Math.min(span.paid, span.work + (tab.soft ? 0 : span.held));
+      } else if (span.unpaid() < 0) {
+        span.parts.last(-span.unpaid()).forEach(span::giveBack);
+        // Folding has dropped the sources of any rest.
+        span.paid += Math.min(0, span.unpaid());
+      }
+    }
+  }
+
+  /** After every period or none has been restated. */
+  public void finish() {
+    for (Tab waiting : books.tabs) {
+      if (waiting.awaitedHolds > 0 && !kept.isEmpty()) {
+        waiting.awaitedHolds =
+            kept.entrySet().stream()
+                .filter(it -> it.getKey().firstSpan < waiting.awaitedBelow)
+                .flatMap(it -> it.getValue().stream())
+                .filter(hold -> hold.keysSpan < waiting.awaitedBelow)
+                .count();
+      }
+    }
+    new Settlement(books).run();
+  }
+
+  private Tab tab(CounterKey period) {
+    return books.findTab(period).orElseThrow();
+  }
+}
