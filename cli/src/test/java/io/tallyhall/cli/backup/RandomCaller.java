@@ -61,7 +61,8 @@ final class RandomCaller {
   final List<String> story = new ArrayList<>();
 
   /**
-   * No log says whether a hold's commit came before such a cut, and so what its shortfall became.
+   * No log says whether a hold's commit came before such a cut, and so what its shortfall became,
+   * or whether a grant paid for it.
    */
   final Set<String> cutUnderHolds = new HashSet<>();
 
@@ -227,6 +228,7 @@ final class RandomCaller {
   private void change(Request.OnWorkspace change) {
     long sentAtMs = nowMs();
     Answer answer = ask(change);
+
     if (!style.calm && random.nextInt(5) == 0) {
       note("that answer is lost");
       unanswered.add(new Unanswered(change, sentAtMs));
@@ -276,7 +278,7 @@ final class RandomCaller {
               row -> {
                 line.put("period_limit", row.limit()).put("period_used", row.used());
                 line.put("period_start", row.periodStartMs());
-                if (row.held() > 0 && row.remaining() == 0) {
+                if (row.held() > 0 && (row.remaining() == 0 || row.limit() > put.size())) {
                   cutUnderHolds.add(row.name());
                 }
               });

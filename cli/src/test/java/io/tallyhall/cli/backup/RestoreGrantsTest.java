@@ -93,7 +93,7 @@ class RestoreGrantsTest extends LoggedCluster {
     spendInEachOfManyHours();
     change(grant("top-up", 50));
 
-    assertRestoresExactly(List.of(150L, 0L, 0L));
+    assertRestoresExactly(List.of(100L, 0L, 0L));
     logStartOfLastChange(null);
     assertUndetermined(billing(work).withChanges(changes), "may have been forgotten");
   }

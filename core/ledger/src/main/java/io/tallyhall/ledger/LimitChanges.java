@@ -124,6 +124,7 @@ final class LimitChanges {
   /** Whether putting the same size again makes a cut fall that an earlier release has stopped. */
   private boolean resumesCut(Limit live) {
     return rule == ResizeRule.CUT_FALLS
+        && account.wallets().openFor(live) == null
         && account.preview(live.id(), nowMs).pool().hasStoppedShort();
   }
 

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +164,7 @@ public final class SoleLedger {
     LimitSet before = account().limitSet();
     int id = requireNonNull(before.find(terms.name(), terms.spec())).id();
     Limit old = predecessor == null ? null : before.find(terms.name(), predecessor);
-    requireReady(new WalletChanges(ledger, account()).prepare(terms, old));
+    prepare(terms.name(), wallets -> wallets.prepare(terms, old));
     edit(editor -> editor.put(terms, calendar.periodOf(id, ledger.timeMs()), old));
   }
 
@@ -189,7 +190,7 @@ public final class SoleLedger {
 
   public void delete(String name) {
     if (account().limitSet().live(name) != null) {
-      requireReady(new WalletChanges(ledger, account()).prepare(name));
+      prepare(name, wallets -> wallets.prepare(name));
       edit(editor -> editor.delete(name));
     }
   }
@@ -200,7 +201,7 @@ public final class SoleLedger {
     account().limitSet().remembered().stream()
         .map(Limit::name)
         .distinct()
-        .forEach(name -> requireReady(wallets.prepare(name)));
+        .forEach(name -> prepare(name, it -> it.prepare(name)));
     edit(
         editor -> {
           editor.account().caps().endCredit(ledger.timeMs());
@@ -208,8 +209,15 @@ public final class SoleLedger {
         });
   }
 
-  private void requireReady(boolean isReady) {
-    if (!isReady) {
+  /** A wallet that opens may have events due at once. */
+  private void prepare(String name, Predicate<WalletChanges> isReady) {
+    openCurrent(name);
+    var wallets = new WalletChanges(ledger, account());
+    if (isReady.test(wallets)) {
+      return;
+    }
+    advanceWallets();
+    if (!isReady.test(wallets)) {
       throw new AssertionError("a sole holder has to wait for a wallet of " + workspace);
     }
   }
@@ -227,11 +235,17 @@ public final class SoleLedger {
   }
 
   public Answer grant(Request.Grant grant) {
-    openCurrent(grant.name());
+    Limit live = account().limitSet().live(grant.name());
+    prepare(grant.name(), wallets -> live == null || wallets.prepareGrant(live));
+    if (account().wallets().having(grant.name(), grant.key()).isPresent()) {
+      // The old cluster had forgotten that key.
+      ledger.apply(new WalletCommand.Fold(home, workspace, 0));
+    }
     return ((Outcome.Changed) ledger.apply(new Command.Change(home, grant))).answer();
   }
 
   public Answer takeBack(Request.TakeBack request) {
+    openCurrent(request.name());
     Outcome outcome =
         ledger.usesFormat7()
             ? ledger.apply(

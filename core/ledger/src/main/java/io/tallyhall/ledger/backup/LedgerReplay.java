@@ -42,6 +42,12 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
         (event, answer) -> {
           if (answer instanceof Answer.Refused refused) {
             report(event, refused, report);
+          } else if (answer instanceof Answer.Granted granted && granted.replayed()) {
+            doubts.add(
+                event.name,
+                event.fromMs,
+                event.throughMs,
+                "another key for " + event.place + ", since an earlier grant has that one");
           }
         });
     best.contradictions.forEach(
