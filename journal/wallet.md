@@ -1,21 +1,30 @@
 # A wallet that stores what each grant has paid
 
-**`Wallet` is written and tested, but apply and restore do not call it. So it has fixed no bug yet.** The last section lists what remains.
+From cluster format 7, a wallet does all the arithmetic of grants, credit, rollover and successors. [The tour](../core/README.md#wallets) says how the ledger calls it.
 
 ## The problem
 
-`Spending` works out what each grant has paid from a period's total usage. So a refund gives back the wrong grant, a cut eats credit, and work that is held across an expiry is paid twice.
+In 0.6.0, `Spending` worked out what each grant had paid from a period's total usage. So a refund gave back the wrong grant, a cut ate credit, and work that was held across an expiry was paid twice.
 Models that tested 0.6.0 found 17 faults of this kind and of credit that moves between periods. The wallet's tests tell each one's story, most of them in `stories.txt`.
 
 ## The rules
 
 The package `io.tallyhall.ledger.wallet` defines its terms in `package-info.java`, and `Wallet` lists its caller's duties.
 
-1. **Spending is stored in spans** (`Books`). Sources pay in this order: the size, refunded room, plain grants by age, and credit by expiry. The open span is only a total. A grant, take-back, expiry, cut, replacement or period's end closes it, and stores each source's part. A raise closes nothing.
+1. **Spending is stored in spans** (`Books`). Sources pay in this order: the size, refunded room, plain grants by age, and credit by expiry. The open span is only a total. A grant, take-back, expiry, cut, replacement or period's end closes it, and stores each source's part. A raise closes nothing, and neither does a cut that stays above what the size has paid.
 2. **Room returns to the span of its work**, last source first (`Counting`). Free size takes over what live grants have paid, and so does a grant that a hold frees (`Relief`). A grant that a refund frees stays free, so that a chargeback finds it.
 3. **An ended period reaches only what it left** (`Tab.reach`, `Settlement`). With a debt that could call some of that back, it turns final only after the holds that were open when its own last one ended.
 4. **Events apply in the order of their instants.** At one instant, holds end first, then credit, then periods, and then a waiting change. The caller sees to this.
 5. **A successor shares its predecessor's size** (`Succession`). If their bounds are the same, they share plain grants too.
+
+After each event, `Settlement` visits the periods in the order in which they were last current, and repeats that until nothing changes. In each period:
+
+1. Free size takes over from live grants in the closed spans. In the current period they have the size ahead of the open span, since only so does a sum of its calls equal the calls one by one.
+2. The period's room pays its debts, the oldest first. An older period's room is only what the open span leaves.
+3. A soft period's pledges yield to its debts.
+4. An ended period's free size rolls over.
+
+If an older period with a debt shares the current size, and the open span has drawn on grants, that span closes before a raise and before a closed span's refund or end of a hold. The debt then gets the size that comes free.
 
 ## What changed from the first design
 
@@ -33,33 +42,42 @@ The rules came with a small model in Python, which is not in the project. These 
 
 ## The conversion
 
-`WalletConversion` deals each period as `Spending` does, once every cut, expiry and move of credit is over. Work and holds get a span each, since one span could move a pledge to another grant.
+`WalletConversion` deals each period as `Spending` does, once every cut, expiry and move of credit is over. If it has grants, work and holds get a span each, since one span could move a pledge to another grant. It converts as of the instant before the first due event, so an outage across the upgrade keeps its order.
 
-Its first version let a final period call lent credit back, which changed a final bill. Two of 1,500 random histories showed that. A period that is not final still does so, by rule 3. So a balance can fall at the conversion, by exactly the overage that it pays.
+Its first version let a final period call lent credit back, which changed a final bill. Two of 1,500 random histories showed that. A period that has overage at the conversion gives up calling back too, or a balance would fall. A further overrun there is overage, which 0.6.0 might have paid.
 Format 6 does not tell expired credit from taken-back credit, so both count as expired. Limits that were replaced before the conversion share no size.
 
 ## What was checked
 
 - `WalletTest` plays each story three ways: plainly, with the open span counted in sums, and with folding and encoding after every step.
-- `WalletLawsTest` checks six laws on 1,000 random histories of 60 steps. Run far more with `-Dwallet.histories` before the switch.
-- `WalletConversionTest` converts an unsplit format 6 account after each of 60 random calls. 1,500 seeds pass, and CI runs 100. It has no split, deletion or new anchor.
+- `WalletLawsTest` checks six laws on 1,000 random histories of 60 steps. 30,000 pass. The first 10,000 found that a size which a soft hold gave up paid a debt before its own cut.
+- `WalletConversionTest` raises the format of a split or unsplit workspace after up to 60 random calls, and compares every row and balance. It has no deletion or new anchor. `testing/upgrade/credit.py` upgrades real nodes under load.
+- `WalletStoriesTest` tells the faults' stories on ranges. `WalletRacesTest` lets everything race while mail is lost, and 2,000 seeds pass. `AgainstReferenceTest` compares the ledger with another model's reference.
 - The Python model was given the changes above, and compared on every row and balance after every step of 9,000 histories. One differed, because the model passed over a replaced period's end. It agrees once the model stops there, but the rerun of all 9,000 did not finish. The model has no growing holds and no limits that come back. One model wrote both the wallet and those changes, so this is no independent check of them.
 - The constants of `footprintBytes` are estimates, and no speed was measured. Each event walks all sources and spans, so a plain charge must never call the wallet.
 
+## Choices in the ledger
+
+- **A key's `decided_at` is its span number.** So no hold or record changed, and a restore can work from logs. The price is that a key in the millisecond of a close waits for the next one, and a claim that a close overtakes is made again. A holder can starve if closes come faster than its claims travel. Moving the ledger's time on instead was rejected, since many closes could push it ahead of the clock.
+- **Every call of a wallet gathers first.** Trying an event at both bounds of the open span would avoid that, and was left as speed work. So while a range is away, grants, take-backs, changes, refunds and the ends of older holds wait. In 0.6.0 the first four took effect and ended `unknown`, and a covered commit needed no other range.
+- **Usage travels in the totals of transfers**, which already survive loss, splits and merges. A census's sums would have needed the workspace to stand still.
+- **A take-back's `amount` leaves out what holds have pledged**, and a resend adds what they have given back. Any fixed amount is wrong if the hold then commits, or else if it is released.
+- **A cut of a limit with only a size binds at once, as before**, and opens the wallet afterwards. Gathering first would have refused an emergency cut while a range is away.
+
+## Mistakes on the way
+
+| Found by | Mistake |
+|---|---|
+| The simulation | Home noted each key's time in the wallet, but not when a cached `ChargeRows` row decided it. Replicas differed. |
+| The simulation | While an expiry waited for a range, later keys spent the size, and then a claim from before the expiry spent the credit. Such a claim is now made again. |
+| The reference | With two events due, a hold of a span that the first had closed ended in the open span's sum, which stopped the node. |
+| The reference | A growth that went to home for its wallet passed its subject's limit. |
+| `DueOrderTest` | Storing each of 7,000 idle minutes took 67 s in a split workspace. Only the readable ones are stored now. |
+
 ## What remains
 
-Rule 4 must be in the ledger first. Everything below begins with cluster format 7, or with the next one if 7 has been released.
-
-1. **Give each key a span number.** Home offers its number plus one as `nextSpan`, and keeps it if `spanNumber()` shows that a wallet took it. Put the number in notices and verdicts, and in a prefix of holds and records. A key may leave it out while the number has not risen since its periods began. Each late report needs its own.
-2. **Gather before every call of the wallet.** A holder takes the new number in the entry in which it returns its allotment. It must also report its work, held amount and count of holds, which home gives to `count` as one `Usage`. A gather by itself must close no span.
-3. **Send refunds, and the holds of closed spans, to home** as claims with their number (`isInOpenSpan`). A new key's claim that is dated before a close must be made again, since a closed span takes no new key. Keep the budget gathered while `needsEachCall()`. To avoid a gather, try the event on a `copy()` at both bounds of the open span.
-4. **Keep wallets in `Account`**, with `AccountCodec`, `ownedBy` and `measure`. Convert each at its first gather. A limit with only its size needs none. Refuse new spans past the state budget.
-5. **Switch apply.** `LimitEditor` calls `enter` and `stopRollover`, `LimitChanges` calls `grant`, `CreditChanges` calls `takeBack` and `applyNextDue`, and `Refunds` calls `refund`. Enter each idle period too. After each call, set every `Allotment`'s cap and repaid debt from `reading`. A row's `next_limit` and what a cut still wants are not in `Reading` yet. Check the bounds on grants by `balances()`, so that spent credit does not count.
-6. **Fold.** Call `forget` on final periods, and `fold` with the number that was current one retention and one longest hold ago. If each new number is at least the time in milliseconds, that needs no table.
-7. **Switch restore**: merge the holders, convert, and feed the logged lines to the wallet. That replaces `CreditReplay`, `Takeovers`, `PeriodLimit` and `FallingCut`. `Spending`, `Credits`, `Handover` and `CallBack` must stay for one release, to apply older entries.
-8. **Rewrite** `docs/credits.md`, the refunds in `api/http.md` and `core/README.md`. Have another model write a sequential reference from the manual, and compare the ledger with it: split, unsplit and across outages.
-
-Two questions are open.
-
-- A take-back's amount includes what open holds may still spend, as it does today. Whoever pays it back may pay for used work. `Balance.pledged` has that part, if the answer should name it.
-- A key's `decided_at` could serve as its span number, and then no record would change. No key could then be admitted before a close in that close's millisecond. This was not tried.
+- A refund gives no room on a limit of 2^53 - 1. `used` never falls, so it would have to pass the greatest amount that clients can read.
+- A refund's claim tells 64 late reports apart. Older ones of the same limits and period count with the 64th, so they may give back another grant than paid.
+- The state budget refuses grants and PUTs, but not a refund that closes a span. Spans fold at a wallet's next event or change.
+- A split workspace's list of grants goes by a census. While a verdict on a closed span's hold is still uncopied, it can show another grant's share.
+- A replaced limit's row shows the `limit` of the wallet's last call, and not what its successor has spent since. Its bill is exact.
