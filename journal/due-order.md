@@ -1,6 +1,6 @@
 # Due events in the order of their instants
 
-This change was first kept as a patch, which is what "the patch" means below. It is now in the product.
+This change was first kept as a patch, which is what "the patch" means below. It is now in the product. [Wallets](wallet.md) have since replaced its moves of credit, and with them `CreditTime`, `IdleWalk` and the failing seeds.
 
 ## The fault
 

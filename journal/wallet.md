@@ -59,7 +59,7 @@ Format 6 does not tell expired credit from taken-back credit, so both count as e
 ## Choices in the ledger
 
 - **A key's `decided_at` is its span number.** So no hold or record changed, and a restore can work from logs. The price is that a key in the millisecond of a close waits for the next one, and a claim that a close overtakes is made again. A holder can starve if closes come faster than its claims travel. Moving the ledger's time on instead was rejected, since many closes could push it ahead of the clock.
-- **Every call of a wallet gathers first.** Trying an event at both bounds of the open span would avoid that, and was left as speed work. So while a range is away, grants, take-backs, changes, refunds and the ends of older holds wait. In 0.6.0 the first four took effect and ended `unknown`, and a covered commit needed no other range.
+- **Every call of a wallet gathers first.** Trying an event at both bounds of the open span would avoid that, and was left as speed work. So while a range is away, grants, take-backs, changes, refunds and the ends of older holds wait. In 0.6.0 grants, take-backs, cuts and refunds took effect and ended `unknown`, and a covered commit needed no other range.
 - **Usage travels in the totals of transfers**, which already survive loss, splits and merges. A census's sums would have needed the workspace to stand still.
 - **A take-back's `amount` leaves out what holds have pledged**, and a resend adds what they have given back. Any fixed amount is wrong if the hold then commits, or else if it is released.
 - **A cut of a limit with only a size binds at once, as before**, and opens the wallet afterwards. Gathering first would have refused an emergency cut while a range is away.

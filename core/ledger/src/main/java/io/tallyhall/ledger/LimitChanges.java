@@ -162,9 +162,8 @@ final class LimitChanges {
     }
     for (Limit namesake : account.limitSet().namesakes(grant.name())) {
       for (Allotment allotment : account.periods(namesake.id()).unpacked()) {
-        if (allotment.pool().grants().containsKey(grant.key())) {
-          long granted =
-              account.credits().amountOfPlainGrant(grant.name(), allotment.period(), grant.key());
+        Long granted = allotment.pool().grants().get(grant.key());
+        if (granted != null) {
           return PastChange.repeatGrant(grant, granted, allotment.period().startMs());
         }
       }

@@ -273,9 +273,9 @@ class WalletStoriesTest {
     grant("paid", 1_000_000, Answer.NEVER);
     rig.pass(2_000);
     for (int i = 0; i < 10; i++) {
- charge(100);
- rig.pass(10);
- }
+      charge(100);
+      rig.pass(10);
+    }
     rig.delivers = _ -> false;
     commit(reserve(2), 1);
     charge(1);

@@ -71,14 +71,7 @@ final class ImagedHomes {
         for (Allotment each : home.periods(limit.id()).unpacked()) {
           each.pool()
               .grants()
-              .keySet()
-              .forEach(
-                  key ->
-                      grants.put(
-                          key,
-                          KnownGrant.in(
-                              each.period(),
-                              home.credits().amountOfPlainGrant(name, each.period(), key))));
+              .forEach((key, amount) -> grants.put(key, KnownGrant.in(each.period(), amount)));
           each.pool()
               .credits()
               .entries()

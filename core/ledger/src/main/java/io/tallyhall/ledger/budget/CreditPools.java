@@ -61,17 +61,6 @@ public record CreditPools(Account account) {
         .orElse(null);
   }
 
-  /**
-   * The amount of one of that period's plain grants, with the parts that a {@link GrantMove} has
-   * parted from it.
-   */
-  public long amountOfPlainGrant(String name, Period period, String key) {
-    return withGrants(name).stream()
-        .filter(place -> place.allotment.period().hasBoundsOf(period))
-        .mapToLong(place -> place.allotment.pool().grants().getOrDefault(key, 0L))
-        .sum();
-  }
-
   /** Null while the name has no limit on that meter. */
   public @Nullable Limit heirOf(Place place) {
     Limit live = account.limitSet().live(place.limit.name());

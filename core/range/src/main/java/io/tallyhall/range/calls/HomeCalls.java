@@ -176,8 +176,8 @@ public final class HomeCalls {
     List<Answer.Grant> grants = new ArrayList<>();
     for (Limit limit : account.limitSet().limits()) {
       for (Allotment allotment : account.periods(limit.id()).unpacked()) {
-        if (allotment.pool().grants().containsKey(key)) {
-          long amount = account.credits().amountOfPlainGrant(limit.name(), allotment.period(), key);
+        Long amount = allotment.pool().grants().get(key);
+        if (amount != null) {
           grants.add(new Answer.Grant(limit.name(), key, amount, allotment.period().startMs()));
         }
       }
