@@ -83,6 +83,10 @@ final class RandomCaller {
   private MemoryAccess cluster;
   private int keys;
   private long lastCallMs;
+
+  /** Of the last call that held, or whose line does not say that it did not. */
+  private long lastHoldMs;
+
   private long lastChangeMs;
   private boolean isChangeDue;
 
@@ -278,7 +282,9 @@ final class RandomCaller {
               row -> {
                 line.put("period_limit", row.limit()).put("period_used", row.used());
                 line.put("period_start", row.periodStartMs());
-                if (row.held() > 0 && (row.remaining() == 0 || row.limit() > put.size())) {
+                boolean hasAGrantLeft = row.limit() > Math.max(put.size(), row.used());
+                if ((row.held() > 0 && row.remaining() == 0)
+                    || (hasAGrantLeft && lastHoldMs >= row.periodStartMs())) {
                   cutUnderHolds.add(row.name());
                 }
               });
@@ -310,6 +316,7 @@ final class RandomCaller {
             workspace, newKey(), amounts, pick(20_000L, LONGEST_HOLD_MS, LONGEST_HOLD_MS));
     if (ask(reserve) instanceof Answer.Allowed allowed) {
       holds.add(new Hold(reserve, allowed));
+      lastHoldMs = nowMs();
       if (!overlapsHolds) {
         settle(holds.removeLast());
       }
@@ -374,6 +381,7 @@ final class RandomCaller {
 
   private void logWork(Decide call, Answer answer, long decidedAtMs) {
     ObjectNode line = workLine(call, decidedAtMs);
+    lastHoldMs = style.ops ? lastHoldMs : nowMs();
     if (style.ops) {
       line.put("op", call.op().name().toLowerCase(Locale.ROOT));
       if (answer instanceof Answer.Committed committed) {

@@ -194,7 +194,10 @@ class RestoreDifferentialTest {
     if (caller.style.determinesEveryBill()) {
       assertThat(doubtsOf(caller))
           .as(() -> describe(caller, "doubts"))
-          .allMatch(it -> caller.cutUnderHolds.contains(it.name()) && it.missing().contains("cut"));
+          .allMatch(
+              it ->
+                  caller.cutUnderHolds.contains(it.name())
+                      && it.missing().matches(".*(cut|took over).*"));
       count("restores that may name nothing");
     }
     for (Row row :

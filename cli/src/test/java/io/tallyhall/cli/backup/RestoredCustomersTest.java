@@ -141,8 +141,9 @@ class RestoredCustomersTest {
 
   /** A limit that came or went as a period began may have an empty row in it, or none. */
   private static boolean isOnlyAnEmptyRow(@Nullable Object was, @Nullable Object is) {
-    return (was == null || is == null)
-        && String.valueOf(was == null ? is : was).contains("used 0, overage 0, held 0, refunded 0");
+    return Stream.of(was, is)
+        .allMatch(
+            row -> row == null || row.toString().contains("used 0, overage 0, held 0, refunded 0"));
   }
 
   private void compare(RandomCustomer customer, Map<String, Object> was, Map<String, Object> is) {

@@ -74,7 +74,8 @@ final class CallPlanner {
       while (!coming.isEmpty() && Turn.ofWork(coming.element().timeMs()).isBefore(each.turn())) {
         planner.begin(coming.remove());
       }
-      planner.meet(requireNonNull(each.event().reading), each.turn());
+      planner.meet(
+          requireNonNull(each.event().reading), each.turn(), schedule.mostHeldAt(each.event()));
     }
     coming.forEach(planner::begin);
     for (Rest rest : planner.open) {
@@ -85,8 +86,18 @@ final class CallPlanner {
 
   private void begin(Work work) {
     Rest rest = new Rest(work);
-    if (work.hasUnknownSize() && holds == Guess.Holds.LONG_AND_SMALL) {
-      rest.size = schedule.mustCover(work) ? work.fitted() : 0;
+    if (work.hasUnknownSize() && holds.areSmall()) {
+      rest.size = schedule.mustCover(work);
+    } else if (rest.is(Work.Kind.IMAGED_HOLD)
+        && holds.areSmall()
+        && work.fitted() < Math.min(work.amount(), work.size())) {
+      // Its hold may have expired before its work was billed.
+      Rest expired = new Rest(work);
+      expired.fitted = 0;
+      expired.doubtful = 0;
+      expired.size -= work.fitted();
+      rest.size = work.fitted();
+      open.add(expired);
     } else if (rest.is(Work.Kind.UNSIZED_HOLD)
         && holds == Guess.Holds.LONG_AND_LARGE
         && work.size() == work.amount()) {
@@ -99,28 +110,36 @@ final class CallPlanner {
     }
   }
 
-  private void meet(Event.Reading reading, Turn turn) {
+  private void meet(Event.Reading reading, Turn turn, long mostHeld) {
     for (Rest rest : open) {
-      if (Turn.ofWork(rest.work.endsByMs()).isBefore(turn) && !rest.is(Work.Kind.AT_ONCE)) {
+      boolean isBrief =
+          holds.areBrief() && rest.work.amount() == 0 && !rest.is(Work.Kind.OPEN_HOLD);
+      if (isBrief
+          || (Turn.ofWork(rest.work.endsByMs()).isBefore(turn) && !rest.is(Work.Kind.AT_ONCE))) {
         end(rest, turn);
       }
     }
-    if (reading.used() != null || holds == Guess.Holds.BRIEF) {
-      endUpTo(requireNonNullElse(reading.used(), reading.limit()), reading.limit(), turn);
-    } else if (holds != Guess.Holds.LONG_AND_SMALL) {
+    if (reading.used() != null || holds.areBrief()) {
+      long mostUsed = requireNonNullElse(reading.used(), reading.limit());
+      endUpTo(mostUsed, Math.min(mostHeld, reading.limit() - mostUsed), turn);
+    } else if (!holds.areSmall()) {
       endDoubtful(rest -> rest.is(Work.Kind.AT_ONCE), reading.limit() - stillToFit(), turn);
     }
     used = Math.max(used, requireNonNullElse(reading.used(), 0L));
     if (!budget.isSoft()) {
-      holdAtMost(reading.limit() - (reading.used() == null ? ended : used), turn);
+      holdAtMost(
+          Math.min(mostHeld, reading.limit() - (reading.used() == null ? ended : used)), turn);
     }
     open.removeIf(rest -> rest.hasEnded);
     open.forEach(rest -> rest.earliestEnd = rest.earliestEnd.orLater(Turn.ofWork(turn.timeMs())));
   }
 
   /** The more of the work that fitted is left to the holds, the more is used in the end. */
-  private void endUpTo(long mostUsed, long limit, Turn turn) {
-    long mostHeld = holds == Guess.Holds.LONG_AND_SMALL ? 0 : limit - mostUsed;
+  private void endUpTo(long mostUsed, long room, Turn turn) {
+    long mostHeld = holds.areSmall() ? 0 : room;
+    if (!holds.areBrief()) {
+      open.sort(Comparator.comparing(rest -> rest.size > rest.fitted));
+    }
     for (Rest rest : open) {
       long beyondItsHold = Math.min(rest.fitted - rest.size, mostUsed - used);
       if (rest.is(Work.Kind.IMAGED_HOLD) && beyondItsHold > 0) {
@@ -196,9 +215,9 @@ final class CallPlanner {
         rest.hasEnded ? rest.size : Math.clamp(rest.size - rest.fitted, 0, fitted + doubtful);
     rest.size -= size;
     boolean isBrief =
-        holds == Guess.Holds.BRIEF
+        holds.areBrief()
             || rest.is(Work.Kind.AT_ONCE)
-            || (size < fitted && schedule.mustCover(rest.work));
+            || (size < fitted && !rest.work.hasUnknownSize() && schedule.mustCover(rest.work) > 0);
     Turn end = (isBrief ? rest.earliestEnd : Turn.ofWork(rest.work.endsByMs())).orEarlier(by);
     calls.add(new Call(budget, rest.work, fitted + doubtful, fitted, size, end));
     if (rest.hasEnded && rest.spare > 0) {

@@ -10,6 +10,7 @@ record Guess(Changes changes, Holds holds) {
           new Guess(Changes.EARLY, Holds.BRIEF),
           new Guess(Changes.LATE, Holds.BRIEF),
           new Guess(Changes.AS_LOGGED, Holds.LONG),
+          new Guess(Changes.AS_LOGGED, Holds.BRIEF_AND_SMALL),
           new Guess(Changes.EARLY, Holds.LONG_AND_SMALL),
           new Guess(Changes.LATE, Holds.LONG_AND_LARGE));
 
@@ -24,7 +25,16 @@ record Guess(Changes changes, Holds holds) {
   enum Holds {
     BRIEF,
     LONG,
+    BRIEF_AND_SMALL,
     LONG_AND_SMALL,
-    LONG_AND_LARGE
+    LONG_AND_LARGE;
+
+    boolean areBrief() {
+      return this == BRIEF || this == BRIEF_AND_SMALL;
+    }
+
+    boolean areSmall() {
+      return this == BRIEF_AND_SMALL || this == LONG_AND_SMALL;
+    }
   }
 }

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * well, bills differently.
  */
 record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts doubts) {
-  private static final int MOST_TRIALS_A_GUESS = 4;
+  private static final int MOST_TRIALS_A_GUESS = 8;
 
   Trial run(MergeReport report) {
     List<Event> events = budgets.events().all();
@@ -129,6 +129,7 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
         .filter(event -> event.isAbout(name) && period.contains(event.atMs))
         .flatMap(event -> Stream.ofNullable(event.lacking()))
         .findFirst()
-        .orElse("how much had been used and held when credit came, expired or moved on");
+        .orElse(
+            "how much had been used and held at a cut, or when credit came, expired or moved on");
   }
 }

@@ -139,7 +139,7 @@ final class MergedAccount {
 
   /** The wallet knows how many of a closed span's holds are open, but not which. */
   private List<Call> stillOpen(Restatement.Closed span, List<Call> calls, List<Call> done) {
-    long sign = guess.holds() == Guess.Holds.BRIEF ? -1 : 1;
+    long sign = guess.holds().areBrief() ? -1 : 1;
     Set<Work> open =
         calls.stream()
             .map(Call::work)
@@ -147,8 +147,7 @@ final class MergedAccount {
             .filter(work -> work.hasUnknownSize() || work.size() <= span.held())
             .sorted(
                 Comparator.comparing((Work it) -> it.kind() != Work.Kind.OPEN_HOLD)
-                    .thenComparing(
-                        it -> guess.holds() == Guess.Holds.LONG_AND_SMALL || !it.isImagedHold())
+                    .thenComparing(it -> guess.holds().areSmall() || !it.isImagedHold())
                     .thenComparingLong(it -> sign * it.timeMs()))
             .limit(span.holds())
             .collect(Collectors.toSet());
@@ -182,9 +181,7 @@ final class MergedAccount {
     open.sort(
         Comparator.comparing((Call it) -> it.work().kind() != Work.Kind.OPEN_HOLD)
             .thenComparing(
-                it ->
-                    it.amount() == 0
-                        && (guess.holds() == Guess.Holds.BRIEF || !it.work().isImagedHold())));
+                it -> it.amount() == 0 && (guess.holds().areBrief() || !it.work().isImagedHold())));
     long left = room;
     long promised = sumOf(open, Call::leastSize);
     for (int i = 0; i < open.size(); i++) {

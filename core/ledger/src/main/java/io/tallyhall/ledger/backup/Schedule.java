@@ -2,14 +2,13 @@ package io.tallyhall.ledger.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Rules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /**
@@ -26,8 +25,9 @@ final class Schedule {
 
   private final Map<Event, Long> notBeforeMs = new HashMap<>();
   private final Map<Event, Long> notAfterMs = new HashMap<>();
-  private final Map<Event, Long> unloggedHolds = new HashMap<>();
-  private final Set<Work> covered = new HashSet<>();
+  private final Map<Event, Long> moreHeld = new HashMap<>();
+  private final Map<Event, Long> mostHeld = new HashMap<>();
+  private final Map<Work, Long> covered = new HashMap<>();
   private int lessons;
 
   Schedule(Guess guess, List<Event> events) {
@@ -101,21 +101,37 @@ final class Schedule {
     }
   }
 
-  /** Less of that hold's work fitted than its line says, so it held more or ended sooner. */
-  void noteUncovered(Work work) {
-    lessons += covered.add(work) ? 1 : 0;
+  /**
+   * So much less of that hold's work fitted than its line says, so it held more or ended sooner.
+   */
+  void noteUncovered(Work work, long amount) {
+    covered.merge(work, amount, Long::sum);
+    lessons++;
   }
 
-  boolean mustCover(Work work) {
-    return !covered.isEmpty() && covered.contains(work);
+  long mustCover(Work work) {
+    return covered.isEmpty() ? 0 : Math.min(work.fitted(), covered.getOrDefault(work, 0L));
   }
 
-  /** The event's reading shows that it took over so much more than the logs have. */
-  void noteUnloggedHold(Event event, long amount) {
-    lessons += unloggedHolds.putIfAbsent(event, amount) == null ? 1 : 0;
+  /** The event's reading shows that no more was held on its period then. */
+  void noteMostHeld(Event event, long amount) {
+    if (amount < mostHeldAt(event)) {
+      mostHeld.put(event, amount);
+      lessons++;
+    }
   }
 
-  long unloggedHoldAt(Event event) {
-    return unloggedHolds.getOrDefault(event, 0L);
+  long mostHeldAt(Event event) {
+    return mostHeld.getOrDefault(event, Rules.MAX_AMOUNT);
+  }
+
+  /** It shows that so much more was held than the logs have. */
+  void noteMoreHeld(Event event, long amount) {
+    moreHeld.merge(event, amount, Long::sum);
+    lessons++;
+  }
+
+  long moreHeldAt(Event event) {
+    return moreHeld.getOrDefault(event, 0L);
   }
 }

@@ -114,34 +114,39 @@ final class Trial {
     // A log with readings need not have the holds that billed nothing.
     MergedBudget counted = requireNonNullElse(event.predecessor, reading.budget());
     Standing before = counted.standingIn(ledger);
+    long room = counted.isSoft() ? before.limit() : ledger.free(counted.limit, timeMs);
+    boolean stopsAtItsHolds =
+        event.kind == Event.Kind.CUTS && !counted.isSoft() && !ledger.hasWallet(counted.limit);
     long unlogged =
-        event.kind == Event.Kind.CUTS && !counted.isSoft() && !ledger.hasWallet(counted.limit)
-            ? reading.limit() - before.used() - before.held()
-            : schedule.unloggedHoldAt(event);
-    unlogged = counted.isSoft() ? unlogged : Math.min(unlogged, ledger.free(counted.limit, timeMs));
+        Math.min(
+            room,
+            stopsAtItsHolds
+                ? reading.limit() - before.used() - before.held()
+                : schedule.moreHeldAt(event));
     Position hold =
         unlogged > 0 && ledger.admits(counted.limit, timeMs)
             ? ledger.hold(counted.limit, timeMs, unlogged)
             : null;
     event.action.makeOn(ledger);
     ledger.advanceTo(timeMs);
-    check(
-        event,
-        reading,
-        event.kind == Event.Kind.CUTS
-            && ledger.hasWallet(counted.limit)
-            && !counted.isSoft()
-            && reading.limit() <= before.limit());
+    check(event, reading, unlogged < room);
     if (hold != null) {
       ledger.commit(hold, 0);
     }
   }
 
-  /** {@code mayHideAHold} if a hold that is in no log can explain a limit up to the one before. */
-  private void check(Event event, Event.Reading reading, boolean mayHideAHold) {
+  private void check(Event event, Event.Reading reading, boolean mayHoldMore) {
     Standing row = reading.budget().standingIn(ledger);
-    if (event.predecessor != null && row.limit() > reading.limit()) {
-      schedule.noteUnloggedHold(event, row.limit() - reading.limit());
+    long excess = row.limit() - reading.limit();
+    if (mayHoldMore
+        && (event.predecessor != null ? excess > 0 : excess < 0 && event.kind == Event.Kind.CUTS)) {
+      schedule.noteMoreHeld(event, Math.abs(excess));
+    } else if (excess != 0
+        && (excess > 0) == (event.predecessor == null)
+        && schedule.moreHeldAt(event) > 0) {
+      schedule.noteMoreHeld(event, -Math.min(Math.abs(excess), schedule.moreHeldAt(event)));
+    } else if (excess > 0 && row.held() > 0) {
+      schedule.noteMostHeld(event, Math.max(0, row.held() - excess));
     }
     boolean cameTooEarly =
         row.used() < requireNonNullElse(reading.used(), 0L)
@@ -152,9 +157,7 @@ final class Trial {
     if (!reading.budget().isSoft()) {
       lastLimits.put(reading.budget(), reading.limit());
     }
-    if (reading.limit() < row.limit()
-        || (reading.limit() > highest && !mayHideAHold)
-        || cameTooEarly) {
+    if (reading.limit() < row.limit() || reading.limit() > highest || cameTooEarly) {
       String missing = "a change that explains the period_limit of " + event.place;
       contradictions.add(
           new Contradiction(

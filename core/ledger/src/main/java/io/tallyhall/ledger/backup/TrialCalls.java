@@ -55,7 +55,7 @@ final class TrialCalls {
 
   void begin(Call call) {
     boolean isSure = call.fitted() == call.amount() && call.spare() <= 0;
-    if (isSure || schedule.guess.holds() == Guess.Holds.BRIEF) {
+    if (isSure || schedule.guess.holds().areBrief()) {
       admit(call, 0);
       return;
     }
@@ -138,7 +138,7 @@ final class TrialCalls {
     long fits = ledger.commit(hold.key, call.amount());
     ledger.advanceTo(0);
     if (fits < call.fitted()) {
-      schedule.noteUncovered(call.work());
+      schedule.noteUncovered(call.work(), call.fitted() - fits);
     }
     noteEnd(call, fits);
   }
