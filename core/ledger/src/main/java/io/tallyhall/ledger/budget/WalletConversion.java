@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -63,10 +62,8 @@ record WalletConversion(Account home, long nowMs) {
 
   private void addGrants(Opening opening, Place place) {
     Period period = periodOf(place);
-    for (String key : new TreeSet<>(place.allotment().pool().grants().keySet())) {
-      long amount = home.credits().amountOfPlainGrant(place.limit().name(), period, key);
-      opening.know(new Grant(key, amount, null, period.startMs()));
-    }
+    new TreeMap<>(place.allotment().pool().grants())
+        .forEach((key, amount) -> opening.know(new Grant(key, amount, null, period.startMs())));
     for (Credit credit : place.credits().entries()) {
       opening.know(
           new Grant(credit.key(), credit.amount(), credit.expiresAtMs(), credit.grantedInMs()));

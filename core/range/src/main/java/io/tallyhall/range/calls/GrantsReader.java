@@ -84,15 +84,11 @@ final class GrantsReader extends CensusWaiter {
             && (place.limit().live() || place.credits().get(left.key()) != null)) {
           Answer.Balance earlier = byKey.get(left.key());
           long sum = left.share() + (earlier == null ? 0 : earlier.left());
-          long amount =
-              place.allotment().pool().grants().containsKey(left.key())
-                  ? account
-                      .credits()
-                      .amountOfPlainGrant(name, place.allotment().period(), left.key())
-                  : left.amount();
+
           byKey.put(
               left.key(),
-              new Answer.Balance(left.key(), Math.max(amount, sum), left.expiresAtMs(), sum));
+              new Answer.Balance(
+                  left.key(), Math.max(left.amount(), sum), left.expiresAtMs(), sum));
         }
       }
     }
