@@ -28,6 +28,7 @@ final class CallPlanner {
     long spare;
 
     Turn earliestEnd;
+    boolean isBrief;
     boolean hasEnded;
 
     Rest(Work work) {
@@ -35,7 +36,13 @@ final class CallPlanner {
       fitted = work.fitted();
       doubtful = work.amount() - work.fitted();
       size = work.size();
+      isBrief = is(Work.Kind.AT_ONCE);
       earliestEnd = Turn.ofWork(work.endsFromMs());
+    }
+
+    /** What it holds if any of its work is still to come. */
+    long sureSize() {
+      return is(Work.Kind.IMAGED_HOLD) && fitted > 0 ? size : Math.min(size, fitted);
     }
 
     boolean is(Work.Kind kind) {
@@ -96,6 +103,7 @@ final class CallPlanner {
       expired.fitted = 0;
       expired.doubtful = 0;
       expired.size -= work.fitted();
+      expired.isBrief = true;
       rest.size = work.fitted();
       open.add(expired);
     } else if (rest.is(Work.Kind.UNSIZED_HOLD)
@@ -180,14 +188,14 @@ final class CallPlanner {
     for (Rest rest :
         open.stream().sorted(Comparator.comparing(it -> !it.work.isImagedHold())).toList()) {
       // The rest of such work fitted because the limit rose again.
-      rest.size = room < Math.min(rest.size, rest.fitted) ? room : rest.size;
-      room -= Math.min(rest.size, rest.fitted);
+      rest.size = room < rest.sureSize() ? room : rest.size;
+      room -= rest.sureSize();
     }
     Comparator<Rest> byClaim =
         Comparator.comparing((Rest it) -> it.doubtful == 0)
             .thenComparing(it -> !it.work.isImagedHold());
     for (Rest rest : open.stream().sorted(byClaim).toList()) {
-      long wanted = Math.max(0, rest.size - rest.fitted);
+      long wanted = rest.size - rest.sureSize();
       long given = Math.clamp(room, 0, wanted);
       if (given < wanted && (rest.work.amount() == 0 || rest.is(Work.Kind.OPEN_HOLD))) {
         rest.earliestEnd = Turn.ofWork(rest.work.timeMs());
@@ -216,7 +224,7 @@ final class CallPlanner {
     rest.size -= size;
     boolean isBrief =
         holds.areBrief()
-            || rest.is(Work.Kind.AT_ONCE)
+            || rest.isBrief
             || (size < fitted && !rest.work.hasUnknownSize() && schedule.mustCover(rest.work) > 0);
     Turn end = (isBrief ? rest.earliestEnd : Turn.ofWork(rest.work.endsByMs())).orEarlier(by);
     calls.add(new Call(budget, rest.work, fitted + doubtful, fitted, size, end));

@@ -92,6 +92,15 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
   private void compare(String name, Trial best, List<Trial> others) {
     for (Trial other : others) {
       if (other.faultsOn(name::equals) > best.faultsOn(name::equals)) {
+        // That guess went too far, but one on the way to it may fit the logs.
+        other.contradictions.stream()
+            .filter(
+                it ->
+                    it.budget().name.equals(name)
+                        && it.leastLimit() != null
+                        && it.leastLimit() < it.budget().standingIn(best.ledger).limit())
+            .map(Trial.Contradiction::budget)
+            .forEach(it -> doubts.add(it.limit, it.period, lacking(name, it.period)));
         continue;
       }
       budgets

@@ -105,8 +105,8 @@ final class Schedule {
    * So much less of that hold's work fitted than its line says, so it held more or ended sooner.
    */
   void noteUncovered(Work work, long amount) {
+    lessons += mustCover(work) < work.fitted() ? 1 : 0;
     covered.merge(work, amount, Long::sum);
-    lessons++;
   }
 
   long mustCover(Work work) {

@@ -19,11 +19,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a workspace's calls and events on a ledger, in the order that a schedule gives. */
 final class Trial {
-  /** Where the ledger did not bear the logs out, and what they may lack. */
-  record Contradiction(MergedBudget budget, String missing) {}
+  /**
+   * Where the ledger did not bear the logs out, and what they may lack.
+   *
+   * @param leastLimit what the period's limit must have been, if that is all that is wrong
+   */
+  record Contradiction(MergedBudget budget, String missing, @Nullable Long leastLimit) {}
 
   final SoleLedger ledger;
   final List<Contradiction> contradictions = new ArrayList<>();
@@ -162,7 +167,8 @@ final class Trial {
       contradictions.add(
           new Contradiction(
               reading.budget(),
-              event.predecessor == null ? missing : requireNonNull(event.lacking())));
+              event.predecessor == null ? missing : requireNonNull(event.lacking()),
+              null));
     }
   }
 
@@ -180,7 +186,10 @@ final class Trial {
     if (calls.mustFit(budget)
         > Math.max(pool.capOncePaid(), hadRoom ? budget.standingIn(ledger).used() : 0)) {
       contradictions.add(
-          new Contradiction(budget, "a raise, grant or hold that gave room to the allowed work"));
+          new Contradiction(
+              budget,
+              "a raise, grant or hold that gave room to the allowed work",
+              calls.mustFit(budget)));
     }
   }
 
