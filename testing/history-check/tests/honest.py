@@ -105,7 +105,7 @@ class Script:
         self.add("list", 7.5, "holds", answer("ok", holds=[row], next_cursor=None))
         committed = answer("committed", amounts=tokens(25), usage=usage(100, 55))
         self.add("commit", 8, "commit", committed, key="h", amounts=tokens(25), include_usage=True)
-        self._reserve("x", 9, 10, ttl=1)
+        self._reserve("x", 9, 45, ttl=1)
         self.add("late commit", 13, "commit", answer("expired", replayed=True), key="x")
         self.add("late release", 13.5, "release", answer("released"), key="x")
         self._charge("denial", 14, "d", 46, denied(14))
@@ -117,7 +117,7 @@ class Script:
         self.add("grant", 16, "grant", granted, name="tokens", key="g", amount=10)
         self.add("after grant", 17, "usage", answer("ok", usage=usage(110, 55, next_limit=100)))
         self._put("cut", 18, 20, 3, if_version=2)
-        self.add("after cut", 19, "usage", answer("ok", usage=usage(55, 55, next_limit=20)))
+        self.add("after cut", 19, "usage", answer("ok", usage=usage(65, 55, next_limit=20)))
         self._charge("nothing", 19.5, "z", 0, answer("allowed", decided_at=at(19.5)))
         self._put("raise", 20, 200, 4)
         self.add("after raise", 21, "usage", answer("ok", usage=usage(210, 55, next_limit=200)))
@@ -145,7 +145,7 @@ class Script:
             "e": found("allowed", 5, 24),
             "h": found("allowed", 20, 6, hold="committed", expires_at=at(17), committed=tokens(25)),
             "z": found("allowed", 0, 19.5),
-            "x": found("allowed", 10, 9, hold="expired", expires_at=at(10)),
+            "x": found("allowed", 45, 9, hold="expired", expires_at=at(10)),
         }
         for key, record in records.items():
             self.add(f"lookup {key}", 80, "lookup", record, key=key)

@@ -173,10 +173,10 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
     ("changes", "a late copy undoes a change", amend("get", limit=20, version=7)),
     ("changes", "a late copy taken for new", repeated("create", 82, version=7)),
     ("changes", "a version goes back", amend("get", version=4)),
-    ("cuts", "a cut ignored", amend("after cut", usage=usage(56, 55, next_limit=20))),
-    ("cuts", "a cut not shown", amend("after cut", usage=usage(55, 55))),
+    ("cuts", "a cut ignored", amend("after cut", usage=usage(66, 55, next_limit=20))),
+    ("cuts", "a cut not shown", amend("after cut", usage=usage(65, 55))),
     ("cuts", "a cut shown half done", read_during_the_cut(60)),
-    ("cuts", "a grant on top of what is used", grant_and_small_raise(60)),
+    ("cuts", "a small raise on top of what is used", grant_and_small_raise(71)),
     ("grants", "added twice", amend("after grant", usage=usage(120, 55, next_limit=100))),
     ("grants", "two first answers", grant_repeats),
     ("if_version", "two winners", rival_wins_too),
@@ -223,11 +223,11 @@ class CheckTest(unittest.TestCase):
         assert not check(script.history()).broken
 
     def test_a_cut_falls_when_its_hold_ends(self) -> None:
-        for limit, broken in ((55, False), (60, True)):
+        for limit, broken in ((65, False), (70, True)):
             script = Script()
             held = answer("allowed", decided_at=at(17.5), hold="open", expires_at=at(47.5))
             script.add("hold", 17.5, "reserve", held, key="r", amounts=tokens(5), ttl_ms=30_000)
-            script.amend("after cut", usage=usage(60, 55, 5, next_limit=20))
+            script.amend("after cut", usage=usage(70, 55, 5, next_limit=20))
             script.add("give back", 19.2, "release", answer("released"), key="r")
             record = {"decision": "allowed", "amounts": tokens(5), "hold": "released"}
             script.add("lookup r", 80, "lookup", held | record | {"status": "found"}, key="r")
@@ -244,7 +244,7 @@ class CheckTest(unittest.TestCase):
             backdated("too_old"),
             both(LONGER_RETENTION, backdated("allowed")),
             denied_beside_an_expired_hold(10.9),
-            grant_and_small_raise(55),
+            grant_and_small_raise(70),
         ):
             script = Script()
             doctor(script)

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 
 from ..history import Json, seconds
@@ -28,6 +28,9 @@ class Size:
     """The size and the grants."""
     change: Change
     is_raise: bool = False
+    granted: int = 0
+    paid: int = 0
+    """The most that the size had paid before a cut, if there are grants. They come on top of it."""
 
 
 @dataclass
@@ -93,12 +96,12 @@ class Ledger:
         return max(size.most for size in self.sizes(span))
 
     def most_spendable(self, span: Span) -> int:
-        return max(size.spendable for size in self.sizes(span))
+        return max(max(size.spendable, size.paid + size.granted) for size in self.sizes(span))
 
     def _fold(self, changes: list[Change]) -> list[Size]:
         created = changes[0].request["limit"]
         sizes = [Size(created, created, created, created, changes[0])]
-        granted = 0
+        granted = paid = 0
         for change in changes[1:]:
             last, span = sizes[-1], change.span
             if change.op == "grant":
@@ -117,10 +120,14 @@ class Ledger:
                 else:
                     most = max(asked, min(last.most, self.most_taken(span)))
                     spendable = asked
+                    paid = min(max(paid, last.asked - granted), self.most_taken(span))
                 if span.latest > self.end - CLOCK_SECONDS:
                     least, most = min(least, last.least), max(most, last.most)
                     spendable = max(spendable, last.spendable)
                 sizes.append(Size(least, most, spendable, asked, change, is_raise))
+            if granted:
+                most = max(sizes[-1].most, paid + granted)
+                sizes[-1] = replace(sizes[-1], most=most, granted=granted, paid=paid)
         return sizes
 
 

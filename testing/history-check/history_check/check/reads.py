@@ -173,7 +173,8 @@ def _judge_limit(read: Read) -> None:
         read.report.count(promise, "after a raise" if sizes[0].is_raise else None)
     if ledger.end > ledger.limit.changes[0].span.latest:
         taken = row["used"] if row["final"] else ledger.most_taken(span)
-        most = min(ledger.most_limit(span), max(ledger.most_spendable(span), taken))
+        needed = max(max(size.spendable, taken + size.granted) for size in sizes)
+        most = min(ledger.most_limit(span), needed)
         read.within(promise, "limit", row["limit"], ledger.least_limit(span), most)
     if row.get("deleted"):
         return

@@ -13,6 +13,7 @@ import io.tallyhall.api.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a cut, a period's limit is the greater of its size plus grants, and used + held. */
@@ -42,9 +43,9 @@ class CutTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 4})
-  void whatFallsAwayPaysNoOverage(int ways) {
-    Rig rig = Rig.withLimit(1_000, ways);
+  @CsvSource({"1, 6", "4, 6", "1, 7", "4, 7"})
+ void whatFallsAwayPaysNoOverage(int ways, int format) {
+ Rig rig = Rig.withLimit(1_000, ways, format);
     String held = hold(rig, ways - 1, 800, HOUR_MS);
     rig.ask(Request.Decide.record(SHOP, rig.keyIn(0), tokens(500)));
     rig.put("tokens", 250);

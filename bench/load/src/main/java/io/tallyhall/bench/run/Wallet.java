@@ -20,19 +20,19 @@ final class Wallet {
       Comparator.comparingLong((Lot lot) -> lot.expiresAtMs)
           .thenComparing(lot -> !lot.key.equals(ROLLOVER));
 
-  /** One credit, with how much of it this period began with. */
-  private record Lot(String key, long expiresAtMs, long share) {}
+  /** One credit, with what it has left and what it has paid in this period. */
+  private record Lot(String key, long expiresAtMs, long left, long paid) {
+    Lot paying(long more) {
+      return new Lot(key, expiresAtMs, left - more, paid + more);
+    }
+  }
 
-  private List<Lot> lots = new ArrayList<>();
-
-  /** What each lot had paid when a later one came, which pays for no earlier work. */
-  private final Map<String, Long> paidBeforeAGrant = new LinkedHashMap<>();
-
+  private final List<Lot> lots = new ArrayList<>();
   private PlanLimit terms;
   private long periodEndMs;
   private long lastEndMs;
 
-  /** In this period, without what credit that has ended has paid. */
+  /** What the size has paid in this period. */
   private long used;
 
   Wallet(PlanLimit terms, long periodEndMs) {
@@ -60,65 +60,51 @@ final class Wallet {
   }
 
   long room() {
-    return Math.max(0, terms.size() + lots.stream().mapToLong(Lot::share).sum() - used);
+    return unspentSize() + lots.stream().mapToLong(Lot::left).sum();
   }
 
   void spend(long amount) {
-    used += amount;
+    long unpaid = Math.max(0, amount - unspentSize());
+    used += amount - unpaid;
+    for (int i = 0; i < lots.size(); i++) {
+      long part = Math.min(unpaid, lots.get(i).left);
+      lots.set(i, lots.get(i).paying(part));
+      unpaid -= part;
+    }
   }
 
+  /** A raise gives back what credit has paid, the last first. */
   void changeTo(PlanLimit other) {
     terms = other;
+    for (int i = lots.size() - 1; i >= 0; i--) {
+      long part = Math.min(unspentSize(), lots.get(i).paid);
+      lots.set(i, lots.get(i).paying(-part));
+      used += part;
+    }
   }
 
   void grant(String key, long amount, long expiresAtMs) {
-    for (Lot lot : left()) {
-      long paid = sharesOf(lot.key, lots) - lot.share;
-      if (paid > 0) {
-        paidBeforeAGrant.merge(lot.key, paid, Math::max);
-      }
-    }
-    lots.add(new Lot(key, expiresAtMs, amount));
+    lots.add(new Lot(key, expiresAtMs, amount, 0));
     lots.sort(BY_TURN);
   }
 
   long takeBack(String key) {
-    long unspent = sharesOf(key, left());
-    used -= sharesOf(key, lots) - unspent;
+    long unspent = lots.stream().filter(lot -> lot.key.equals(key)).mapToLong(Lot::left).sum();
     lots.removeIf(lot -> lot.key.equals(key));
     return unspent;
   }
 
   private void endPeriod() {
-    long unspent = Math.max(0, terms.size() - used);
-    lots = left();
-    paidBeforeAGrant.clear();
-    used = 0;
-    periodEndMs += PERIOD_MS;
     long balance = takeBack(ROLLOVER);
     long upTo = Math.max(balance, terms.spec().extras().rollover());
-    grant(ROLLOVER, Math.min(upTo, balance + unspent), Answer.NEVER);
+    grant(ROLLOVER, Math.min(upTo, balance + unspentSize()), Answer.NEVER);
+    lots.replaceAll(lot -> new Lot(lot.key, lot.expiresAtMs, lot.left, 0));
+    used = 0;
+    periodEndMs += PERIOD_MS;
   }
 
-  private List<Lot> left() {
-    List<Lot> left = new ArrayList<>();
-    long unpaid = Math.max(0, used - terms.size());
-    Map<String, Long> paidFirst = new HashMap<>();
-    for (var earlier : paidBeforeAGrant.entrySet()) {
-      long paid = Math.min(unpaid, Math.min(earlier.getValue(), sharesOf(earlier.getKey(), lots)));
-      paidFirst.put(earlier.getKey(), paid);
-      unpaid -= paid;
-    }
-    for (Lot lot : lots) {
-      long rest = lot.share - paidFirst.getOrDefault(lot.key, 0L);
-      left.add(new Lot(lot.key, lot.expiresAtMs, Math.max(0, rest - unpaid)));
-      unpaid = Math.max(0, unpaid - rest);
-    }
-    return left;
-  }
-
-  private static long sharesOf(String key, List<Lot> among) {
-    return among.stream().filter(lot -> lot.key.equals(key)).mapToLong(Lot::share).sum();
+  private long unspentSize() {
+    return Math.max(0, terms.size() - used);
   }
 
   @Override

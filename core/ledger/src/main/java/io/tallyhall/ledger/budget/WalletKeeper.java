@@ -210,9 +210,9 @@ public final class WalletKeeper {
     publish();
   }
 
-  private static Terms termsOf(Limit limit, Allotment pool, long size) {
-    LimitSpec spec = limit.spec();
-    return new Terms(limit.id(), pool.period(), size, spec.soft(), spec.extras().rollover());
+  private Terms termsOf(Limit limit, Allotment pool, long size) {
+ boolean soft = home.kind(limit.id()).isSoft();
+    return new Terms(limit.id(), pool.period(), size, soft, limit.spec().extras().rollover());
   }
 
   /** Packs the periods that it is done with. */
