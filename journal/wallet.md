@@ -24,7 +24,8 @@ After each event, `Settlement` visits the periods in the order in which they wer
 3. A soft period's pledges yield to its debts.
 4. An ended period's free size rolls over.
 
-If an older period with a debt shares the current size, and the open span has drawn on grants, that span closes before a raise and before a closed span's refund or end of a hold. The debt then gets the size that comes free.
+During a raise, and a closed span's refund or end of a hold, the open span keeps just what it had until the older periods have settled. So they have what comes free first.
+A period rolls over no more in all than the balance lacked at its end. Otherwise a hold across the end would add to the balance once the next period had spent some.
 
 ## What changed from the first design
 

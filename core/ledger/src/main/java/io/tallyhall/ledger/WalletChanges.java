@@ -88,7 +88,9 @@ record WalletChanges(Ledger ledger, Account home) {
   private Outcome takeBack(String name, String key) {
     boolean replayed =
         home.wallets().having(name, key).filter(it -> it.isTakenBack(key)).isPresent();
-    if (!replayed && !prepare(name, limit -> home.wallets().knowsGrant(limit, key))) {
+    if (!replayed
+        && (home.changeDueAtMs() <= ledger.timeMs()
+            || !prepare(name, limit -> home.wallets().knowsGrant(limit, key)))) {
       return Outcome.Plain.SHORT;
     }
     Wallet wallet = home.wallets().having(name, key).orElse(null);

@@ -56,7 +56,9 @@ class CallBackTest {
     String held = holdAcrossThePeriodsEnd(rig);
     IntStream.range(0, 20).forEach(i -> rig.charge(rig.keyIn(i % ways), 10));
 
- assertThat(decided(rig, Decide.commit(SHOP, held, tokens(1_050)))).extracting("amounts").isEqualTo(tokens(plan.equals("soft") ? 1_050 : 1_000));
+    assertThat(decided(rig, Decide.commit(SHOP, held, tokens(1_050))))
+        .extracting("amounts")
+        .isEqualTo(tokens(plan.equals("soft") ? 1_050 : 1_000));
     assertThat(firstPeriod(rig)).extracting("used", "overage").containsExactly(1_000L, 50L);
     assertThat(rig.usage()).extracting("limit", "used").containsExactly(200L, 200L);
     rig.assertSound();

@@ -44,8 +44,8 @@ class CutTest {
 
   @ParameterizedTest
   @CsvSource({"1, 6", "4, 6", "1, 7", "4, 7"})
- void whatFallsAwayPaysNoOverage(int ways, int format) {
- Rig rig = Rig.withLimit(1_000, ways, format);
+  void whatFallsAwayPaysNoOverage(int ways, int format) {
+    Rig rig = Rig.withLimit(1_000, ways, format);
     String held = hold(rig, ways - 1, 800, HOUR_MS);
     rig.ask(Request.Decide.record(SHOP, rig.keyIn(0), tokens(500)));
     rig.put("tokens", 250);

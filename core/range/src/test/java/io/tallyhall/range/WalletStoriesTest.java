@@ -138,6 +138,29 @@ class WalletStoriesTest {
   }
 
   @Test
+  void aHoldAcrossAPeriodsEndLetsNoMoreRollOver() {
+    put(HOURLY.withRollover(100), 120);
+    String stream = reserve(40);
+    waitUntil(START_MS + HOUR_MS);
+    charge(200);
+    decided(rig, Decide.release(SHOP, stream));
+    assertLeft(Map.of("rollover", 20L), 20);
+  }
+
+  @Test
+  void creditThatAnOldHoldFreesPaysItsOwnPeriodsOverageFirst() {
+    put(HOURLY, 0);
+    grant("first", 200, Answer.NEVER);
+    String stream = reserve(200);
+    decided(rig, Decide.record(SHOP, "work", tokens(200)));
+    waitUntil(START_MS + HOUR_MS);
+    grant("second", 200, Answer.NEVER);
+    charge(200);
+    commit(stream, 0);
+    assertThat(firstRow()).extracting("used", "overage").containsExactly(200L, 0L);
+  }
+
+  @Test
   void aRefundGivesBackTheCreditThatItsWorkSpent() {
     put(HOURLY, 0);
     grant("paid", 500, Answer.NEVER);

@@ -4,10 +4,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.PlanLimit;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * What one customer's limit must allow, if its calls are made one at a time. Its periods are

@@ -41,7 +41,11 @@ record WalletConversion(Account home, long nowMs) {
     // The latest pool has every key, and so the order of grants that are equally old.
     places.reversed().forEach(place -> addGrants(opening, place));
     places.stream()
-        .filter(place -> !isFinal(place) || place.credits().outlastsItsPeriod() || place.allotment().pool().granted() > 0)
+        .filter(
+            place ->
+                !isFinal(place)
+                    || place.credits().outlastsItsPeriod()
+                    || place.allotment().pool().granted() > 0)
         .forEach(place -> addPeriod(opening, place));
     opening.finish(current, nowMs, nextSpan);
   }
@@ -51,7 +55,10 @@ record WalletConversion(Account home, long nowMs) {
     Allotment pool = place.allotment();
     Usage usage =
         home.wallets().knowsUsage(pool) ? pool.talliedUsage() : Usage.ofWork(pool.demand());
-    long used = home.kind(place.limit().id()).isSoft() ? 0 : pool.usedAndHeld() - usage.held() - pool.repaid();
+    long used =
+        home.kind(place.limit().id()).isSoft()
+            ? 0
+            : pool.usedAndHeld() - usage.held() - pool.repaid();
     return new BudgetCounters(
         0, used, usage.held(), usage.holds(), Math.max(pool.repaid(), usage.work() - used));
   }

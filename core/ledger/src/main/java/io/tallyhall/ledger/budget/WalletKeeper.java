@@ -1,7 +1,6 @@
 package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.LimitSpec;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
@@ -211,7 +210,7 @@ public final class WalletKeeper {
   }
 
   private Terms termsOf(Limit limit, Allotment pool, long size) {
- boolean soft = home.kind(limit.id()).isSoft();
+    boolean soft = home.kind(limit.id()).isSoft();
     return new Terms(limit.id(), pool.period(), size, soft, limit.spec().extras().rollover());
   }
 

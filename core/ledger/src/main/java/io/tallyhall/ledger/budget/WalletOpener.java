@@ -173,7 +173,7 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
         keeper.noteKeyAt(place.allotment().talliedUsage().equals(Usage.NONE) ? 0 : entryMs);
       } else if (!place.limit().live() || !period.contains(atMs)) {
         begun.add(place);
-      } else if (fitsItsSize(place.allotment())) {
+      } else if (fitsItsSize(place)) {
         plain = place;
       } else {
         begun.add(place);
@@ -190,9 +190,11 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
     keeper.publish();
   }
 
-  private static boolean fitsItsSize(Allotment pool) {
+  private boolean fitsItsSize(CreditPools.Place place) {
+    Allotment pool = place.allotment();
     return pool.pool().hasOnlyItsSize()
-        && Math.min(pool.talliedUsage().held(), pool.pool().cap()) <= pool.pool().size()
+        && (home.kind(place.limit().id()).isSoft()
+            || pool.talliedUsage().held() <= pool.pool().size())
         && pool.pool().adjustments().refunded() <= pool.talliedUsage().work();
   }
 

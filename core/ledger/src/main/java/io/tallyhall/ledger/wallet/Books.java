@@ -24,6 +24,9 @@ final class Books {
   long lastSerial;
   long spanNumber;
 
+  /** Only during one event. */
+  private @Nullable Parts pinnedParts;
+
   Source add(Source.Kind kind, String key, long expiresAtMs) {
     Source source = new Source(++lastSerial, kind, key, expiresAtMs);
     sources.add(source);
@@ -83,6 +86,9 @@ final class Books {
 
   /** What the open span would take of each source if it closed now. */
   Parts openParts() {
+    if (pinnedParts != null) {
+      return pinnedParts;
+    }
     Tab current = current();
     return current == null
         ? new Parts()
@@ -150,17 +156,17 @@ final class Books {
     }
   }
 
-  /** Before that size comes free. An older period's debt has it ahead of the open span. */
-  void keepForOlderDebt(Source size, long nextSpan) {
-    Tab current = current();
-    if (current != null
-        && current.size.equals(size)
-        && current.spans.getLast().paid > Math.max(0, size.left)
-        && tabs.stream()
-            .anyMatch(
-                it -> !it.isCurrent() && !it.isFinal() && it.size.equals(size) && it.debt() > 0)) {
-      closeSpan(nextSpan);
-    }
+  /** Before room comes free. Older periods have it first, so the open span keeps what it has. */
+  void pinOpenSpan() {
+    pinnedParts = openParts();
+  }
+
+  boolean isOpenSpanPinned() {
+    return pinnedParts != null;
+  }
+
+  void unpinOpenSpan() {
+    pinnedParts = null;
   }
 
   /** Closes the open span, if there is one, and notes what its tab leaves. */
@@ -170,6 +176,7 @@ final class Books {
     if (tab != null) {
       Span open = tab.spans.getLast();
       Parts dealt = openParts();
+      unpinOpenSpan();
       left(tab::maySpend).forEach(tab.reach::add);
       tab.stage = Tab.Stage.REPLACED;
       open.paid = 0;

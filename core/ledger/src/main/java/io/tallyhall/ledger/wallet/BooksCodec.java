@@ -47,7 +47,7 @@ final class BooksCodec {
     out.varint(source.expiresAtMs).varint(source.grantedInMs).varint(source.family);
     out.varint(source.amount).varint(source.left).varint(source.fromSpan).varint(source.untilSpan);
     out.varint(source.takenBack - Source.NOT_TAKEN_BACK);
-    out.varint(source.rollsUpTo).varint(source.rolled);
+    out.varint(source.rollsUpTo).varint(source.rollsAtMost).varint(source.rolled);
   }
 
   private Source readSource(ByteReader in) {
@@ -60,6 +60,7 @@ final class BooksCodec {
     source.untilSpan = in.varint();
     source.takenBack = in.varint() + Source.NOT_TAKEN_BACK;
     source.rollsUpTo = in.varint();
+    source.rollsAtMost = in.varint();
     source.rolled = in.varint();
     if (bySerial.put(source.serial, source) != null) {
       throw new MalformedException("a wallet has two sources numbered " + source.serial);

@@ -17,7 +17,7 @@ record Counting(Books books, long nextSpan) {
     if (change.held() > 0) {
       pledge(span, change.held());
     } else if (!books.isOpen(span)) {
-      books.keepForOlderDebt(tab.size, nextSpan);
+      books.pinOpenSpan();
     }
     span.work += change.work();
     span.held += change.held();
@@ -92,6 +92,7 @@ record Counting(Books books, long nextSpan) {
       long ofUsed = Math.min(rest - ofDebt, span.used());
       long refunded = Math.min(ofDebt, tab.headroom()) + ofUsed;
       if (books.isOpen(span)) {
+        books.unpinOpenSpan();
         span.paid -= ofUsed;
       } else {
         refundClosed(span, ofUsed);
@@ -104,7 +105,7 @@ record Counting(Books books, long nextSpan) {
   }
 
   private void refundClosed(Span span, long amount) {
-    books.keepForOlderDebt(span.tab.size, nextSpan);
+    books.pinOpenSpan();
     // Any of the span's keys may be the one that a taken-back grant did not pay for.
     Parts freed = span.parts.only(source -> !source.isTakenBack()).last(amount);
     Parts lost = span.parts.only(Source::isTakenBack).last(amount - freed.sum());

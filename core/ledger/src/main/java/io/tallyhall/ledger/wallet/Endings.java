@@ -26,6 +26,7 @@ record Endings(Books books, long nextSpan) {
         if (tab.isCurrent()) {
           tab.size.rollsUpTo = tab.rollover;
           books.leaveCurrent(nextSpan);
+          tab.size.rollsAtMost = tab.size.rolled + Math.max(0, tab.rollover - books.rolledOver());
         }
         tab.stage = Tab.Stage.OVER;
       }

@@ -8,11 +8,11 @@ record Settlement(Books books) {
 
   void run() {
     List<Tab> tabs = books.tabs.stream().filter(tab -> !tab.isFinal()).toList();
-    List<Figures> before;
-    do {
-      before = figures(tabs);
-      tabs.forEach(this::settle);
-    } while (!before.equals(figures(tabs)));
+    if (books.isOpenSpanPinned()) {
+      settleAll(tabs.stream().filter(tab -> !tab.isCurrent()).toList());
+      books.unpinOpenSpan();
+    }
+    settleAll(tabs);
     for (Tab tab : tabs) {
       tab.spans.removeIf(span -> span.isEmpty() && !books.isOpen(span));
       boolean waits = tab.holds() > 0 || (tab.awaitedHolds > 0 && tab.mayCallBack());
@@ -21,6 +21,14 @@ record Settlement(Books books) {
         tab.stage = tab.isRunning() ? tab.stage : Tab.Stage.FINAL;
       }
     }
+  }
+
+  private void settleAll(List<Tab> tabs) {
+    List<Figures> before;
+    do {
+      before = figures(tabs);
+      tabs.forEach(this::settle);
+    } while (!before.equals(figures(tabs)));
   }
 
   private static List<Figures> figures(List<Tab> tabs) {
@@ -43,7 +51,8 @@ record Settlement(Books books) {
       books.pay(tab.spans, Span::debt, freed);
     }
     if (size.rollsUpTo > 0 && size.left > 0 && isLastToShareItsSize(tab)) {
-      roll(size, Math.clamp(size.rollsUpTo - books.rolledOver(), 0, size.left));
+      long most = Math.min(size.rollsUpTo - books.rolledOver(), size.rollsAtMost - size.rolled);
+      roll(size, Math.clamp(most, 0, size.left));
       size.rollsUpTo = size.left > 0 ? 0 : size.rollsUpTo;
     }
   }

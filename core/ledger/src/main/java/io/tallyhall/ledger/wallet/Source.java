@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.wallet;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Rules;
 
 /** Something that pays for work. Sources sort in the order in which they pay. */
 final class Source implements Comparable<Source> {
@@ -47,6 +48,9 @@ final class Source implements Comparable<Source> {
 
   /** Of a size whose period is over: the balance at which it stops rolling over, or else 0. */
   long rollsUpTo;
+
+  /** What the balance lacked at its period's end, so that a hold lets no more roll over. */
+  long rollsAtMost = Rules.MAX_AMOUNT;
 
   /** How much of a size has rolled over. */
   long rolled;

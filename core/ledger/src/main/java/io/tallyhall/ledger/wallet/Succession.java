@@ -21,7 +21,7 @@ record Succession(Books books, long nextSpan) {
         share(old, tab);
       }
     } else if (!isCut) {
-      books.keepForOlderDebt(tab.size, nextSpan);
+      books.pinOpenSpan();
     } else if (tab.size.left - tab.spans.getLast().paid < tab.size.amount - terms.size()) {
       books.closeSpan(nextSpan);
     }
