@@ -237,7 +237,7 @@ class RestoreDoubtsTest {
   }
 
   @Test
-  void aGrantsKeyCountsOnEachLimitAndAgainOnceItIsForgotten() throws IOException {
+  void aGrantsKeyCountsOnEachLimitAndIsNamedIfItComesAgainUnforgotten() throws IOException {
     rig.source.ask(put("w", METER, PeriodKind.MINUTE, 10));
     rig.source.ask(put("w", "other", PeriodKind.MINUTE, 10));
     rig.backUp(false);
@@ -249,7 +249,9 @@ class RestoreDoubtsTest {
             .withChanges(
                 List.of(grant(METER, firstMs), grant("other", firstMs), grant(METER, laterMs)));
 
-    assertThat(rig.restore(copy, options).changes()).isEqualTo(3);
+    Restore.Result result = rig.restore(copy, options.guessing());
+    assertThat(result.changes()).isEqualTo(3);
+    assertThat(result.undetermined()).singleElement().asString().contains("an earlier grant");
   }
 
   private static ChangeLine grant(String name, long periodStartMs) {

@@ -280,9 +280,9 @@ public final class SoleLedger {
   }
 
   /** A key in the millisecond of a change lies in the span after it. */
-  private long keyMs(int limit, long timeMs) {
+  public long keyMs(int limit, long timeMs) {
     WalletMark mark = account().limitSet().walletOf(limit);
-    return mark != null && account().peek(limit, timeMs).period().contains(mark.openFromMs())
+    return mark != null && account().preview(limit, timeMs).period().contains(mark.openFromMs())
         ? Math.max(timeMs, mark.openFromMs())
         : timeMs;
   }

@@ -114,7 +114,11 @@ final class TrialCalls {
             ? Math.max(call.work().size(), ledger.standing(limit, timeMs).limit())
             : ledger.free(limit, timeMs);
     long size = Math.min(free, Math.clamp(free - promised, call.leastSize(), call.size()));
-    if (size > 0 || call.amount() > 0 || call.work().isImagedHold()) {
+    if (call.work().kind() == Work.Kind.OPEN_HOLD
+        && (size < call.size() || ledger.keyMs(limit, timeMs) != timeMs)) {
+      // The restored hold would give back what it does not have.
+      noteEnd(call.endingAtOnce(), ledger.record(limit, timeMs, call.amount()));
+    } else if (size > 0 || call.amount() > 0 || call.work().isImagedHold()) {
       keep(call.holding(size), ledger.hold(limit, timeMs, size));
     }
   }

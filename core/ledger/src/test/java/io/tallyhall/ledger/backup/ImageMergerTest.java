@@ -110,6 +110,24 @@ class ImageMergerTest {
   }
 
   @Test
+  void aLaterHoldersHoldThatHomeHasNoRoomForEnds() {
+    Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    home.beginEntry(7, NOW_MS);
+    var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
+    home.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
+    Ledger holder = home.split(List.of(new Bounds(HOLDER, Position.MAX))).getFirst();
+    holder.advanceTo(NOW_MS + 9);
+    holder.apply(
+        new Command.Admit(HOLDER.next(), 0, Cost.of(0, 5), 60_000, new byte[] {1}, "", Proof.NONE));
+    var line = new WorkLine("", "w", "k", Amounts.of("t", 100), NOW_MS + 1, Op.CHARGE);
+
+    assertThat(merge(List.of(line), NOW_MS + 9, (_, _, _) -> null, home, holder))
+        .noneMatch(RestoreItem.OfHold.class::isInstance)
+        .flatMap(ImageMergerTest::countersIn)
+        .containsExactly(new BudgetCounters(0, 100, 0, 0, 0));
+  }
+
+  @Test
   void aNewPeriodIsFittedToThoseThatHomeLacks() {
     long dayMs = 86_400_000;
     Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
