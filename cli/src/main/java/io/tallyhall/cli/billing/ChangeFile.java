@@ -50,6 +50,10 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone, Map<String, Lo
     String op = given(fields, "op").toLowerCase(Locale.ROOT);
     if (PlanFields.OPS.contains(op)) {
       return ofPlans(op, log, place, fields);
+    } else if (op.equals("format")) {
+      return LoggedChange.OfFormat.of(
+          WrittenAmount.parse("version", given(fields, "version"), thousands),
+          timeMs(log, fields, "time"));
     }
     String name = given(fields, "name");
     if (op.equals("revoke")) {

@@ -15,7 +15,6 @@ import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
-import io.tallyhall.ledger.backup.WorkLine;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,23 +46,47 @@ final class CustomerView {
     return alerts.computeIfAbsent(workspace, _ -> new TreeSet<>());
   }
 
-  /** With the usage of the periods from the first logged work until that instant. */
-  Map<String, Object> read(RandomCustomer customer, long throughMs) {
-    long fromMs = customer.work.stream().mapToLong(WorkLine::timeMs).min().orElse(throughMs - 1);
+  /** With the usage of the periods between those instants. */
+  Map<String, Object> read(RandomCustomer customer, long fromMs, long throughMs) {
+    // One whose only calls were denied is in no log, and gets the default plan again.
+    cluster.ask(
+        Decide.charge(customer.workspace, "back", Amounts.of(RandomCustomer.METER, 0))
+            .by(RandomCustomer.SUBJECTS.getFirst()));
     String workspace = customer.workspace;
     Map<String, Object> seen = new TreeMap<>();
     seen.put("settings", cluster.ask(new ReadWorkspace(workspace, true)));
     seen.put("limits", cluster.ask(new Request.ListLimits(workspace)));
-    seen.put("holds", cluster.ask(new Request.ListHolds(workspace, Position.home(workspace), 100)));
-    if (cluster.ask(new ReadHistory(workspace, ReadHistory.Step.HOUR, List.of("model")))
-        instanceof HistoryPage history) {
-      seen.put("history", history.rows());
+    for (Position next = Position.home(workspace);
+        next != null
+            && cluster.ask(new Request.ListHolds(workspace, next, 100))
+                instanceof Answer.Holds page;
+        next = page.next()) {
+      page.holds().forEach(hold -> seen.put("hold " + hold, "open"));
     }
+    Map<String, Long> history = new TreeMap<>();
+    var read = new ReadHistory(workspace, ReadHistory.Step.HOUR, List.of("model"));
+    for (Position next = read.position();
+        next != null && cluster.ask(read.from(next)) instanceof HistoryPage page;
+        next = page.next()) {
+      page.rows().stream()
+          .filter(row -> !row.labels().isEmpty())
+          .forEach(
+              row ->
+                  history.merge(
+                      row.startMs() + " " + row.labels(),
+                      row.amounts().getOrDefault(RandomCustomer.METER, 0L),
+                      Long::sum));
+    }
+    seen.put("history", history);
     for (String name : RandomCustomer.NAMES) {
       seen.put("grants of " + name, cluster.ask(new Request.ListGrants(workspace, name)));
     }
     List<Long> instants =
-        Stream.iterate(throughMs, atMs -> atMs > fromMs, atMs -> atMs - STRIDE_MS).toList();
+        Stream.iterate(
+                throughMs,
+                atMs -> atMs > Math.max(fromMs, Math.min(throughMs - 1, customer.loggedFromMs())),
+                atMs -> atMs - STRIDE_MS)
+            .toList();
     addUsage("all", instants.stream().map(at -> new Request.ReadUsage(workspace, at, true)), seen);
     for (Party subject : RandomCustomer.SUBJECTS) {
       addUsage(subject, instants.stream().map(at -> new ReadSubject(workspace, subject, at)), seen);
@@ -76,7 +99,9 @@ final class CustomerView {
               ? Arrays.asList(it.billed(), it.party(), it.refund())
               : answer);
     }
-    feedOf(workspace).forEach(row -> seen.put("row " + row.id(), row));
+    feedOf(workspace).stream()
+        .filter(row -> !row.key().equals("back"))
+        .forEach(row -> seen.put("row " + row.id(), row));
     return seen;
   }
 

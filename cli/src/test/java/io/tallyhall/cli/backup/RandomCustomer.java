@@ -35,6 +35,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class RandomCustomer {
   static final List<String> NAMES = List.of("main", "extra");
   static final List<Party> SUBJECTS = List.of(Party.of("ann", null), Party.of("bob", null));
   static final long LONGEST_HOLD_MS = 90_000;
+  private static final long RACE_MS = 1_100;
 
   private static final LimitSpec MINUTELY = LimitSpec.of(METER, PeriodKind.MINUTE);
 
@@ -83,6 +85,11 @@ final class RandomCustomer {
   final List<Request.Grant> grants = new ArrayList<>();
   final List<SetOverride> overrides = new ArrayList<>();
 
+  /** No log says when a hold ended, so one may have raced any later event. */
+  boolean mayHaveRaced;
+
+  private final List<Long> dueMs = new ArrayList<>(List.of(0L));
+  private boolean beganUnlogged;
   private final MemoryAccess cluster;
   private final SplittableRandom random;
   private final List<Habit> habits;
@@ -102,6 +109,41 @@ final class RandomCustomer {
   }
 
   void step() {
+    noteRaces();
+    act();
+    noteRaces();
+    beganUnlogged |= work.isEmpty() && changes.isEmpty() && !usage().isEmpty();
+  }
+
+  /** Earlier periods are empty, and no log says whether the workspace had them. */
+  long loggedFromMs() {
+    long firstMs =
+        LongStream.concat(
+                work.stream().mapToLong(WorkLine::timeMs),
+                LoggedChange.only(LoggedChange.Timed.class, changes)
+                    .mapToLong(LoggedChange.Timed::timeMs))
+            .min()
+            .orElse(Answer.NEVER);
+    return beganUnlogged ? firstMs : 0;
+  }
+
+  /** Of any limit that it has had, since a refund counts in a deleted one's period too. */
+  boolean isNearABoundary() {
+    return dueMs.stream().anyMatch(ms -> Math.floorMod(ms - nowMs() + 1_500, 60_000) < 3_500);
+  }
+
+  private void noteRaces() {
+    usage()
+        .forEach(
+            row ->
+                dueMs.addAll(
+                    List.of(
+                        row.periodEndMs(),
+                        row.periodEndMs() == Answer.NEVER ? 0 : row.periodStartMs())));
+    mayHaveRaced |= dueMs.stream().anyMatch(ms -> Math.abs(ms - nowMs()) < RACE_MS);
+  }
+
+  private void act() {
     if (random.nextInt(5) < 2) {
       spend();
       return;
@@ -156,6 +198,7 @@ final class RandomCustomer {
     Decide reserve =
         attributed(Decide.reserve(workspace, newKey(), tokens(100), pick(3_000L, LONGEST_HOLD_MS)));
     if (ask(reserve) instanceof Answer.Allowed allowed) {
+      mayHaveRaced = true;
       open.add(new Held(reserve, allowed.decidedAtMs(), 0));
     }
   }
@@ -241,6 +284,7 @@ final class RandomCustomer {
   }
 
   private void edit(WorkspaceEdit edit, @Nullable Long fromMs) {
+    dueMs.add(requireNonNullElse(fromMs, 0L));
     var put = new WorkspaceChange.Put(edit, fromMs);
     changeWorkspace(new WorkspaceChange(workspace, put, ChangeTerms.of(0)), edit.plan());
   }
@@ -328,6 +372,7 @@ final class RandomCustomer {
     var grant = new Request.Grant(workspace, NAMES.getFirst(), newKey(), 400, expiresAtMs);
     if (ask(grant) instanceof Answer.Granted granted) {
       grants.add(grant);
+      dueMs.add(requireNonNullElse(expiresAtMs, 0L));
       changes.add(
           new ChangeLine(
               place(), grant, sentAtMs, nowMs(), 0, granted.periodStartMs(), null, null));
@@ -371,6 +416,8 @@ final class RandomCustomer {
   private Answer ask(Request request) {
     Answer answer = cluster.ask(request);
     Object call = request instanceof Decide it ? List.of(it.op(), it.key(), it.amounts()) : request;
+    // Such a call may have brought the default plan, and has no line.
+    mayHaveRaced |= work.isEmpty() && answer instanceof Answer.Denied;
     note(place() + ": " + call + " -> " + answer);
     return answer;
   }

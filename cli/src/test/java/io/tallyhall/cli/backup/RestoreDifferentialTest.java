@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,8 +37,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Runs random histories on a cluster, and restores it from its backup and its callers' logs. Every
  * row of usage must then read as it did, unless the restore has named its period, which it may not
- * if the logs are full, nothing raced and no cut met open holds. Every resend must replay. {@code
- * -Drestore.seed} and {@code -Drestore.seeds} choose others.
+ * if the logs are full, nothing raced and no cut met open holds. Every resend must replay.
  */
 class RestoreDifferentialTest {
   private static final int HISTORIES_A_SEED = 25;
@@ -58,7 +56,7 @@ class RestoreDifferentialTest {
   /** How the cluster's stamps differ from the clock that its callers read. */
   private static final long STAMP_ERROR_MS = 10;
 
-  private static final Map<String, Integer> COUNTS = new TreeMap<>();
+  private static final RandomRestores COMPARED = new RandomRestores();
 
   private record Row(String name, String meter, long startMs, long endMs) {}
 
@@ -67,20 +65,19 @@ class RestoreDifferentialTest {
   private final List<Undetermined> named = new ArrayList<>();
 
   static IntStream seeds() {
-    int first = Integer.getInteger("restore.seed", 0);
-    IntStream chosen = IntStream.range(first, first + Integer.getInteger("restore.seeds", 12));
+
     IntStream fixed =
         IntStream.concat(
             IntStream.of(ONCE_FAILED),
             IntStream.concat(
                 IntStream.range(WITH_SCOPES, WITH_SCOPES + 6),
                 IntStream.range(WITH_SOFT_LIMITS, WITH_SOFT_LIMITS + 4)));
-    return first == 0 ? IntStream.concat(chosen, fixed) : chosen;
+    return RandomRestores.seeds(fixed);
   }
 
   @AfterAll
   static void showWhatWasCompared() {
-    System.out.println("Restores compared: " + COUNTS);
+    COMPARED.show();
   }
 
   @ParameterizedTest
@@ -190,7 +187,7 @@ class RestoreDifferentialTest {
     long endMs = old.cluster.clock().wallMillis();
     Map<Row, List<Long>> before = rowsOf(old, caller.workspace, startMs, endMs);
     Map<Row, List<Long>> after = rowsOf(copy, caller.workspace, startMs, endMs);
-    count("restores of a history");
+    COMPARED.count("restores of a history");
     if (caller.style.determinesEveryBill()) {
       assertThat(doubtsOf(caller))
           .as(() -> describe(caller, "doubts"))
@@ -198,7 +195,7 @@ class RestoreDifferentialTest {
               it ->
                   caller.cutUnderHolds.contains(it.name())
                       && it.missing().matches(".*(cut|took over).*"));
-      count("restores that may name nothing");
+      COMPARED.count("restores that may name nothing");
     }
     for (Row row :
         Stream.concat(before.keySet().stream(), after.keySet().stream()).distinct().toList()) {
@@ -206,15 +203,15 @@ class RestoreDifferentialTest {
       List<Long> either = before.getOrDefault(row, after.get(row));
       List<Long> empty = List.of(either.getFirst(), 0L, 0L, 0L);
       if (isNamed(caller, row)) {
-        count("rows named");
+        COMPARED.count("rows named");
         if (!after.getOrDefault(row, empty).equals(before.getOrDefault(row, empty))) {
-          count("rows named and different");
+          COMPARED.count("rows named and different");
         }
       } else {
         assertThat(after.getOrDefault(row, empty))
             .as(() -> describe(caller, "limit, used, overage and held of " + row))
             .isEqualTo(before.getOrDefault(row, empty));
-        count("rows alike and unnamed");
+        COMPARED.count("rows alike and unnamed");
       }
     }
     if (!hasOpenDoubt(caller)) {
@@ -256,7 +253,7 @@ class RestoreDifferentialTest {
             .as(() -> describe(caller, call.toString()))
             .isEqualTo(old.ask(call.request()));
       }
-      count("resent changes");
+      COMPARED.count("resent changes");
     }
     for (Call call : caller.work) {
       Decide resend = (Decide) call.request();
@@ -264,7 +261,7 @@ class RestoreDifferentialTest {
       assertThat(replays(call, again, caller.style.ops()))
           .as(() -> describe(caller, call + " was resent, and got " + again))
           .isTrue();
-      count("resent calls");
+      COMPARED.count("resent calls");
     }
   }
 
@@ -278,7 +275,7 @@ class RestoreDifferentialTest {
       assertThat(committed && record instanceof Answer.Found)
           .as(() -> describe(caller, key + " was committed and recorded"))
           .isFalse();
-      count("unanswered commits");
+      COMPARED.count("unanswered commits");
     }
   }
 
@@ -294,7 +291,8 @@ class RestoreDifferentialTest {
               && it.replayed()
               && it.decidedAtMs() == first.decidedAtMs();
       case Answer.Committed first when again instanceof Answer.Committed it -> {
-        count(it.amounts().equals(first.amounts()) ? "shortfalls alike" : "shortfalls different");
+        COMPARED.count(
+            it.amounts().equals(first.amounts()) ? "shortfalls alike" : "shortfalls different");
         yield it.replayed()
             && (!logsOps || it.amounts().equals(first.amounts()))
             && resend.amounts().toMap().entrySet().stream()
@@ -342,9 +340,5 @@ class RestoreDifferentialTest {
             what,
             caller.workspace,
             caller.style);
-  }
-
-  private static synchronized void count(String what) {
-    COUNTS.merge(what, 1, Integer::sum);
   }
 }

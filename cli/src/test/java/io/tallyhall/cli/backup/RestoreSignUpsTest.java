@@ -1,7 +1,6 @@
 package io.tallyhall.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.Op;
@@ -32,21 +31,42 @@ class RestoreSignUpsTest extends LoggedCluster {
 
   RestoreSignUpsTest() throws IOException {}
 
-  /** A denied call is in no log, so these two logs cannot be told apart. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSecondVersionAloneMayFollowADeniedCallOrAnUnloggedPut(boolean denied) throws IOException {
+  @Test
+  void aDeniedCallThatIsInNoLogBroughtTheDefaultPlan() throws IOException {
     putPlan("free", 100, true);
     rig.backUp(false);
-    if (denied) {
-      spend(Op.CHARGE, 101);
-    } else {
-      source.ask(other(4_000));
-    }
+    spend(Op.CHARGE, 101);
     change(other(5_000));
 
-    assertThatThrownBy(() -> rig.restore(rig.newCluster(0), logs()))
-        .hasMessageContainingAll("nothing was changed", "whether a call brought the default plan");
+    assertSameBills(restore(logs()), 2);
+  }
+
+  @Test
+  void soItDidIfATopUpFollowed() throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    spend(Op.CHARGE, 101);
+    changeCalmly(grant("top-up", 500));
+    spend(Op.CHARGE, 101);
+
+    assertSameBills(restore(logs()), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFirstPutThatIsInNoLogDoesNotLookLikeIt(boolean worksInBetween) throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    source.ask(other(4_000));
+    if (worksInBetween) {
+      spend(Op.CHARGE, 10);
+    }
+    changeCalmly(other(5_000));
+    MemoryAccess copy = rig.newCluster(0);
+
+    assertThat(rig.restore(copy, logs().guessing()).undetermined())
+        .anyMatch(it -> it.missing().contains("version 2 does not follow from 0"));
+    assertSameBills(copy, 1);
   }
 
   @Test

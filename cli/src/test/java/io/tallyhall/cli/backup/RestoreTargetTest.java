@@ -10,10 +10,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.ChangeTerms;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
@@ -32,6 +42,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -249,6 +260,55 @@ class RestoreTargetTest {
     assertThat(told).containsOnly(Status.DENIED);
     copy.await(
         "the holds' end", () -> figures(copy, "acme", rig.nowMs()).equals(List.of(1_000L, 0L, 0L)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAccountThatIsLargerThanALogEntryArrivesThoughItsRangeSplits(boolean splits)
+      throws IOException {
+    LimitSpec perUser = LimitSpec.of(METER, PeriodKind.MONTH).withPer(Per.SUBJECT);
+    List<PlanLimit> limits =
+        IntStream.range(0, 63)
+            .mapToObj(i -> new PlanLimit("model-%058d".formatted(i), perUser, 9))
+            .toList();
+    rig.source.ask(PlanChange.put(new Plan("pro", limits, false, 0), false, 0));
+    for (int i = 1; i <= 110; i++) {
+      var edit =
+          WorkspaceEdit.NONE
+              .onPlan("pro")
+              .anchoredAt(new WorkspaceEdit.Anchor(rig.nowMs() - 60_000L * i, "UTC"));
+      var change =
+          new WorkspaceChange("acme", new WorkspaceChange.Put(edit, null), ChangeTerms.of(0));
+      assertThat(rig.source.ask(change)).isInstanceOf(WorkspaceView.class);
+    }
+    rig.backUp(false);
+    MemoryAccess copy = rig.newCluster(0);
+    List<Integer> sizes = new ArrayList<>();
+    copy.onCall =
+        (_, request) -> {
+          if (request instanceof BackupRequest.Restore(byte[] command)
+              && !itemsOf(request).isEmpty()) {
+            sizes.add(command.length);
+            if (splits && sizes.size() == 3) {
+              copy.admin(new AdminRequest.Split("acme", 4, null, 0));
+            }
+          }
+        };
+
+    rig.restore(copy, Restore.Options.ONLY_THE_BACKUP);
+
+    assertThat(sizes).hasSizeGreaterThan(7).allMatch(size -> size < 512 << 10);
+    Request list = new Request.ListLimits("acme");
+    assertThat(copy.ask(list)).isEqualTo(rig.source.ask(list));
+    assertThat(
+            copy.ask(
+                IntStream.range(0, 12)
+                    .mapToObj(
+                        i ->
+                            Decide.charge("acme", "k" + i, tokens(9))
+                                .by(Party.of("user" + i, null)))
+                    .toList()))
+        .allMatch(Answer.Allowed.class::isInstance);
   }
 
   private static List<RestoreItem> itemsOf(BackupRequest request) {

@@ -2,10 +2,9 @@ package io.tallyhall.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
-import io.tallyhall.api.Request;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,18 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Restores random customers with whole logs. Unless the restore names a workspace, all that callers
- * can read of it must be as in the old cluster, and so must the answers to later calls. {@code
- * -Drestore.seed} and {@code -Drestore.seeds} choose other customers.
+ * can read of it must be as in the old cluster, and so must the answers to later calls. It may name
+ * only one whose calls may have raced.
  */
 class RestoredCustomersTest {
   private static final int CUSTOMERS_A_SEED = 25;
@@ -32,19 +29,18 @@ class RestoredCustomersTest {
   private static final long CLOCK_ERROR_MS = 50;
   private static final long MINUTE_MS = 60_000;
 
-  private static final Map<String, Integer> COUNTS = new ConcurrentSkipListMap<>();
+  private static final RandomRestores COMPARED = new RandomRestores();
 
   private final List<RandomCustomer> customers = new ArrayList<>();
   private final List<String> differences = new ArrayList<>();
 
   static IntStream seeds() {
-    int first = Integer.getInteger("restore.seed", 0);
-    return IntStream.range(first, first + Integer.getInteger("restore.seeds", 12));
+    return RandomRestores.seeds(IntStream.empty());
   }
 
   @AfterAll
   static void showWhatWasCompared() {
-    System.out.println("Restored customers: " + COUNTS);
+    COMPARED.show();
   }
 
   @ParameterizedTest
@@ -52,6 +48,7 @@ class RestoredCustomersTest {
   void eachIsAsItWasOrIsNamed(int seed) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     MemoryAccess old = new MemoryAccess(3, seed, random.nextLong(3_600_000));
+    long startMs = old.cluster.clock().wallMillis();
     CustomerView before = new CustomerView(old);
     for (Plan plan : RandomCustomer.PLANS) {
       old.ask(PlanChange.put(plan, plan.equals(RandomCustomer.PLANS.getFirst()), 0));
@@ -60,21 +57,30 @@ class RestoredCustomersTest {
       customers.add(new RandomCustomer("w" + seed + "-" + i, old, random.split()));
     }
     run(old, random, customers.subList(0, CUSTOMERS_A_SEED / 2));
+    customers
+        .subList(0, 3)
+        .forEach(it -> old.admin(new AdminRequest.Split(it.workspace, 3, null, 0)));
     MemoryDisk folder = new MemoryDisk(random.split());
     Backup.take(old, folder, new Backup.Options(8_000_000, false, 0), random, _ -> {});
     customers.forEach(customer -> customer.note("BACKUP"));
     run(old, random, customers);
     customers.forEach(RandomCustomer::finish);
 
+    List<String> sent =
+        customers.stream().flatMap(it -> before.alertsOf(it.workspace).stream()).toList();
     MemoryAccess copy = new MemoryAccess(3, seed + 1, old.millis());
     CustomerView after = new CustomerView(copy);
     List<Undetermined> named = Restore.run(copy, folder, logs(), _ -> {}).undetermined();
-    named.forEach(it -> COUNTS.merge(it.missing().replaceAll("step \\d+", "it"), 1, Integer::sum));
-    customers.removeIf(
-        it -> named.stream().anyMatch(doubt -> doubt.workspace().equals(it.workspace)));
-    // One whose only calls were denied is in no log, and gets the default plan again.
-    customers.removeIf(it -> it.work.isEmpty() && it.changes.isEmpty());
-    COUNTS.merge("compared", customers.size(), Integer::sum);
+    for (RandomCustomer customer : List.copyOf(customers)) {
+      List<Undetermined> doubts =
+          named.stream().filter(it -> it.workspace().equals(customer.workspace)).toList();
+      COMPARED.count(
+          doubts.isEmpty() ? "alike" : doubts.getFirst().missing().replaceAll("step \\d+", "it"));
+      if (!doubts.isEmpty()) {
+        customers.remove(customer);
+        compare(customer, Map.of(), customer.mayHaveRaced ? Map.of() : Map.of("doubts", doubts));
+      }
+    }
     assertThat(customers.size())
         .as("the customers that are not named")
         .isGreaterThan(CUSTOMERS_A_SEED / 2);
@@ -83,13 +89,18 @@ class RestoredCustomersTest {
     for (RandomCustomer customer : customers) {
       awaitACalmMoment(customer, old, copy);
       long nowMs = old.cluster.clock().wallMillis();
-      Map<String, Object> was = before.read(customer, nowMs);
-      Map<String, Object> is = after.read(customer, nowMs);
+      Map<String, Object> was = before.read(customer, startMs, nowMs);
+      Map<String, Object> is = after.read(customer, startMs, nowMs);
       // An alert may come again, but only under its old id.
       after.alertsOf(customer.workspace).stream()
           .filter(alert -> !before.alertsOf(customer.workspace).contains(alert))
           .forEach(
               alert -> is.put("alert " + alert, "none of " + before.alertsOf(customer.workspace)));
+      before.alertsOf(customer.workspace).stream()
+          .filter(
+              alert -> !sent.contains(alert) && !after.alertsOf(customer.workspace).contains(alert))
+          .forEach(alert -> was.put("alert " + alert, "sent"));
+      awaitACalmMoment(customer, old, copy);
       was.putAll(before.undo(customer));
       is.putAll(after.undo(customer));
       compare(customer, was, is);
@@ -121,16 +132,8 @@ class RestoredCustomersTest {
   private static void awaitACalmMoment(
       RandomCustomer customer, MemoryAccess old, MemoryAccess copy) {
     do {
-      pass(1_000, old, copy);
-    } while (isNearABoundary(customer, old));
-  }
-
-  private static boolean isNearABoundary(RandomCustomer customer, MemoryAccess cluster) {
-    long nowMs = cluster.cluster.clock().wallMillis();
-    return cluster.ask(new Request.ReadUsage(customer.workspace, null, true))
-            instanceof Answer.Usage usage
-        && usage.limits().stream()
-            .anyMatch(it -> it.periodEndMs() < nowMs + 5_000 || it.periodStartMs() > nowMs - 2_000);
+      pass(500, old, copy);
+    } while (customer.isNearABoundary());
   }
 
   private Restore.Options logs() {
@@ -139,19 +142,11 @@ class RestoredCustomersTest {
         .guessing();
   }
 
-  /** A limit that came or went as a period began may have an empty row in it, or none. */
-  private static boolean isOnlyAnEmptyRow(@Nullable Object was, @Nullable Object is) {
-    return Stream.of(was, is)
-        .allMatch(
-            row -> row == null || row.toString().contains("used 0, overage 0, held 0, refunded 0"));
-  }
-
   private void compare(RandomCustomer customer, Map<String, Object> was, Map<String, Object> is) {
     List<String> unlike =
         Stream.concat(was.keySet().stream(), is.keySet().stream())
             .distinct()
             .filter(what -> !Objects.equals(was.get(what), is.get(what)))
-            .filter(what -> !isOnlyAnEmptyRow(was.get(what), is.get(what)))
             .map(
                 what ->
                     "DIFFERS: %s was %s, and is %s".formatted(what, was.get(what), is.get(what)))

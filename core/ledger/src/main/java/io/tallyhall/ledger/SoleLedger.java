@@ -69,6 +69,10 @@ public final class SoleLedger {
     ledger.apply(new Command.Upgrade());
   }
 
+  public void enter(int format) {
+    ledger.beginEntry(format, ledger.timeMs());
+  }
+
   public Account account() {
     return ledger.accounts().get(home, 0);
   }
@@ -345,14 +349,19 @@ public final class SoleLedger {
         : new Standing(pool.pool().cap(), 0, 0, 0);
   }
 
-  /** By key, what is left of that name's grants. Before format 7, plain ones count as one. */
+  /** By key, what is left of that name's grants. The plain ones count as one. */
   public Map<String, Long> balances(String name) {
     Map<String, Long> left = new TreeMap<>();
     WalletKeeper.all(ledger.accounts().edit(account()), ledger.timeMs())
         .forEach(WalletKeeper::countOpenSpan);
     account().wallets().of(name).stream()
         .flatMap(wallet -> wallet.balances().stream())
-        .forEach(it -> left.put(it.grant().key(), it.left()));
+        .forEach(
+            it ->
+                left.merge(
+                    it.grant().expiresAtMs() == null ? "" : it.grant().key(),
+                    it.left(),
+                    Long::sum));
     for (CreditPools.Place place : account().credits().withGrants(name)) {
       Period period = place.allotment().period();
       if (place.credits().shares() > 0

@@ -40,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
@@ -82,6 +83,10 @@ final class Restoration {
   private final Nemesis nemesis;
   private final Inquiry inquiry;
   private final ProgressWatch progress;
+
+  /** Those that were not turned away as busy. */
+  private final AtomicInteger earlyCalls = new AtomicInteger();
+
   private final List<RestoredWorkspace> workspaces;
 
   /**
@@ -198,12 +203,11 @@ final class Restoration {
     if (absentee != null) {
       restoreWithout(absentee);
     }
-    boolean hasEarlyCallers = result == null && random.chance(0.7);
-    if (hasEarlyCallers) {
+    if (result == null && random.chance(0.7)) {
       restoreAmidFaults(random.between(SECOND, 4 * SECOND));
     }
     if (result == null || random.chance(0.2)) {
-      boolean mayHaveAnswered = hasEarlyCallers && !closed && result == null;
+      boolean mayHaveAnswered = earlyCalls.get() > 0 && !closed && result == null;
       progress.demandCommand(
           () -> restoreAsTold() || (mayHaveAnswered && failure.contains("limits or keys already")),
           () -> failure,
@@ -296,7 +300,8 @@ final class Restoration {
   private void restoreAmidFaults(long nanos) {
     nemesis.start((int) random.scaleBetween(2, 15), nanos);
     for (int i = 0; i < EARLY_RESENDS; i++) {
-      world.after(random.between(0, nanos), () -> random.pick(workspaces).resendAKey(random));
+      world.after(
+          random.between(0, nanos), () -> random.pick(workspaces).resendAKey(random, earlyCalls));
     }
     Alarm end = new Alarm(world, nanos);
     while (result == null && !end.hasRung()) {

@@ -214,6 +214,13 @@ final class Events {
                     line.sentAtMs() - input.clockErrorMs(), line.timeMs() + input.clockErrorMs()));
       }
     }
+    for (long timeMs : budgets.formats().risesAfter(budgets.startMs())) {
+      Event.Action upgrade = Event.unanswered(ledger -> ledger.enter(budgets.formats().at(timeMs)));
+      if (timeMs <= input.timeMs()) {
+        events.addFirst(
+            new Event(Event.Kind.RAISES, "the upgrade", Event.EVERY_NAME, timeMs, upgrade));
+      }
+    }
     events.sort(Comparator.comparingLong(event -> event.atMs));
     Map<String, NavigableSet<Long>> workTimes = new HashMap<>();
     for (Event event : events) {
@@ -338,7 +345,8 @@ final class Events {
       ledger.delete(limit.name());
       return;
     }
-    Limit old = budgets.changeRule().predecessorOf(limit.terms(), ledger.account().limitSet());
+    Limit old =
+        budgets.formats().ruleAt(timeMs).predecessorOf(limit.terms(), ledger.account().limitSet());
     ledger.put(limit.terms(), continues && old != null && old.version() > 0 ? old.spec() : null);
   }
 }

@@ -1,10 +1,10 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.Plans;
 import io.tallyhall.ledger.StoredPlan;
-import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.FilledPut;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -30,7 +30,8 @@ final class FilledLines {
   private final Map<Id, Put> puts = new HashMap<>();
 
   /** As if only single limits had changed since the image. {@link #refill} adds the rest. */
-  FilledLines(List<LoggedChange> log, LimitSet imaged, long imageMs, ChangeRule rule) {
+  FilledLines(
+      List<LoggedChange> log, LimitSet imaged, long imageMs, Formats formats, Doubts doubts) {
     this.log = log;
     var since = new LimitHistory(imaged);
     List<ChangeLine> lines = LoggedChange.only(ChangeLine.class, log).toList();
@@ -52,12 +53,19 @@ final class FilledLines {
                 && live.spec().period() != logged.spec().period()
                 && !logged.replace();
         Request.PutLimit put =
-            isAnother || rule == ChangeRule.FORMAT_6 ? logged.withDefaults() : logged;
+            isAnother || formats.at(line.isDated() ? line.timeMs() : Answer.NEVER) < 7
+                ? logged.withDefaults()
+                : logged;
         FilledPut filled =
             isLater
                 ? FilledPut.of(put, since.latest())
                 : FilledPut.of(put, imaged, leftBy(line, imaged));
         puts.put(Id.of(line), new Put(put, filled));
+        if (isLater
+            && !formats.areKnown()
+            && !FilledPut.of(logged, since.latest()).put().terms().equals(filled.put().terms())) {
+          doubts.add(line.name(), line.timeMs(), Doubts.FROM_THEN_ON, Formats.LACKING);
+        }
       }
       if (isLater && !line.isGrant()) {
         // The real replay reports what is wrong with a line.
@@ -72,14 +80,14 @@ final class FilledLines {
   }
 
   /** The same for the lines of plans, which are in order of time. */
-  static List<PlanLine> ofPlans(List<PlanLine> lines, Plans imaged, long imageMs, ChangeRule rule) {
+  static List<PlanLine> ofPlans(List<PlanLine> lines, Plans imaged, long imageMs, Formats formats) {
     Plans before = new Plans();
     Plans since = new Plans();
     imaged.items().forEach(since::add);
     List<PlanLine> filled = new ArrayList<>();
     for (PlanLine line : lines) {
       PlanChange change =
-          rule == ChangeRule.FORMAT_6 ? line.request().withDefaults() : line.request();
+          formats.at(line.timeMs()) < 7 ? line.request().withDefaults() : line.request();
       Plans plans = line.timeMs() < imageMs ? before : since;
       StoredPlan stored = plans.get(change.plan());
       if (stored != null && change.action() instanceof PlanChange.Put put) {

@@ -3,7 +3,10 @@ package io.tallyhall.ledger.backup;
 import java.util.List;
 
 /** One way to fill in what no log says. The first is the likeliest, and the others are extremes. */
-record Guess(Changes changes, Holds holds) {
+record Guess(Changes changes, Holds holds, boolean isUpgraded) {
+  /** For a backup of an older format, whose cluster may have been upgraded just after it. */
+  static final Guess UPGRADED = new Guess(Changes.AS_LOGGED, Holds.BRIEF, true);
+
   static final List<Guess> ALL =
       List.of(
           new Guess(Changes.AS_LOGGED, Holds.BRIEF),
@@ -13,6 +16,10 @@ record Guess(Changes changes, Holds holds) {
           new Guess(Changes.AS_LOGGED, Holds.BRIEF_AND_SMALL),
           new Guess(Changes.EARLY, Holds.LONG_AND_SMALL),
           new Guess(Changes.LATE, Holds.LONG_AND_LARGE));
+
+  private Guess(Changes changes, Holds holds) {
+    this(changes, holds, false);
+  }
 
   /** When each change was made, within the times that its line allows. */
   enum Changes {

@@ -16,7 +16,6 @@ import io.tallyhall.ledger.Subjects;
 import io.tallyhall.ledger.Version1;
 import io.tallyhall.ledger.budget.AbsorbedHolders;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.limits.ChangeRule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -68,7 +67,9 @@ public final class ImageMerger {
   private @Nullable Bounds current;
 
   /** By the last image of a range that had been used, which shows the old cluster's format. */
-  private int format = 7;
+  private int format = Formats.NEWEST;
+
+  private final List<LoggedChange.OfFormat> formatLines = new ArrayList<>();
 
   public ImageMerger(MergeInput input) {
     this.input = input;
@@ -81,6 +82,7 @@ public final class ImageMerger {
         case LoggedChange.OfOverride line -> changesOf(line.request().workspace()).add(line);
         case TakeBackLine line -> changesOf(line.request().workspace()).add(line);
         case WorkspaceLine line -> changesOf(line.request().workspace()).add(line);
+        case LoggedChange.OfFormat line -> formatLines.add(line);
         case LoggedChange.Revocation _, PlanLine _ -> {}
       }
     }
@@ -140,8 +142,7 @@ public final class ImageMerger {
   public void addPlans(Bounds bounds, List<byte[]> pieces) {
     Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
     noteFormatOf(image);
-    plans =
-        new PlanHistory(image.plans(), image.timeMs(), ChangeRule.of(format >= 7), input, report);
+    plans = new PlanHistory(image.plans(), image.timeMs(), formats(), input, report);
   }
 
   /** Before the image of those positions is added: it may lack the usage of keys since then. */
@@ -185,6 +186,10 @@ public final class ImageMerger {
       }
     }
     return holders.stream().anyMatch(this::isCountedAtHome);
+  }
+
+  private Formats formats() {
+    return new Formats(format, formatLines);
   }
 
   private void noteFormatOf(Ledger image) {
@@ -299,10 +304,7 @@ public final class ImageMerger {
       names.forEach(this::workspace);
     }
     List<RestoreItem> items = new ArrayList<>();
-    plans =
-        plans == null
-            ? new PlanHistory(new Plans(), 0, ChangeRule.of(format >= 7), input, report)
-            : plans;
+    plans = plans == null ? new PlanHistory(new Plans(), 0, formats(), input, report) : plans;
     if (used.contains(PlanChange.POSITION)) {
       items.addAll(plans.items());
     }
@@ -337,6 +339,6 @@ public final class ImageMerger {
         name,
         _ ->
             new WorkspaceMerger(
-                name, input, changes.getOrDefault(name, List.of()), report, format));
+                name, input, changes.getOrDefault(name, List.of()), report, formats()));
   }
 }

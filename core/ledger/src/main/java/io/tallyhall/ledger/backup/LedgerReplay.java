@@ -37,7 +37,11 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
         trials.add(tryOut(guess, events));
       }
     }
-    Trial best = Collections.min(trials, Comparator.comparingLong(it -> it.faultsOn(_ -> true)));
+    Trial best =
+        Collections.min(
+            trials,
+            Comparator.comparingLong((Trial it) -> it.faultsOn(_ -> true))
+                .thenComparingInt(it -> it.missedShortfalls));
     best.answers.forEach(
         (event, answer) -> {
           if (answer instanceof Answer.Refused refused) {
@@ -58,6 +62,9 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
           .map(Limit::name)
           .distinct()
           .forEach(name -> compare(name, best, trials));
+    }
+    if (!budgets.formats().areKnown() && (!events.isEmpty() || best.hasDueEvents)) {
+      compareFormats(best, tryOut(Guess.UPGRADED, events));
     }
     // The new cluster's zone rules may differ from those by which subjects' rows are counted.
     budgets.periods().readable().forEach(it -> best.ledger.open(it.limit, it.period.middleMs()));
@@ -117,6 +124,31 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
           });
       if (!best.ledger.balances(name).equals(other.ledger.balances(name))) {
         doubts.add(name, endMs, Doubts.FROM_THEN_ON, lacking(name, Period.ALL_TIME));
+      }
+    }
+  }
+
+  /**
+   * The formats leave a period that is over or replaced with different limits, which is no bill.
+   */
+  private void compareFormats(Trial best, Trial upgraded) {
+    for (Limit limit : budgets.limitSet().remembered()) {
+      if (upgraded.faultsOn(limit.name()::equals) > best.faultsOn(limit.name()::equals)) {
+        continue;
+      }
+      for (Period period : best.ledger.account().periods(limit.id()).periods()) {
+        Standing row = best.ledger.standing(limit.id(), period.middleMs());
+        Standing other = upgraded.ledger.standing(limit.id(), period.middleMs());
+        boolean isCurrent = limit.live() && period.contains(endMs);
+        if (upgraded.ledger.account().hasPeriod(limit.id(), period.middleMs())
+            && (row.overage() != other.overage()
+                || (isCurrent
+                    && (row.limit() != other.limit()
+                        || !best.ledger
+                            .balances(limit.name())
+                            .equals(upgraded.ledger.balances(limit.name())))))) {
+          doubts.add(limit.id(), period, Formats.LACKING);
+        }
       }
     }
   }

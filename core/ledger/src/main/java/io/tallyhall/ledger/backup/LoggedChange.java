@@ -16,6 +16,7 @@ public sealed interface LoggedChange
     permits LoggedChange.Timed,
         LoggedChange.KnownPeriod,
         LoggedChange.Revocation,
+        LoggedChange.OfFormat,
         LoggedChange.OfOverride {
   /** Other content gives other bytes. */
   void write(ByteWriter out);
@@ -54,6 +55,22 @@ public sealed interface LoggedChange
     public void write(ByteWriter out) {
       request.party().write(out.string(request.workspace()).string(request.name()));
       out.varint(requireNonNullElse(request.size(), Sizes.UNSET)).varint(timeMs);
+    }
+  }
+
+  /** The old cluster had that cluster format from then on. */
+  record OfFormat(int format, long timeMs) implements LoggedChange {
+    public static OfFormat of(long format, long timeMs) {
+      if (format < 1 || format > Formats.NEWEST) {
+        throw new InvalidRequestException(
+            "version must be a cluster format, from 1 to " + Formats.NEWEST);
+      }
+      return new OfFormat((int) format, timeMs);
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.varint(format).varint(timeMs);
     }
   }
 

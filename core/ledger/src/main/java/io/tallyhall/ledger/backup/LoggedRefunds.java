@@ -14,7 +14,6 @@ import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.claims.Claim;
-import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import java.util.ArrayList;
@@ -124,16 +123,19 @@ final class LoggedRefunds {
   /** From cluster format 7 it takes the key's late reports first, each as of its own time. */
   private void countEachPart(WorkLine line, Bill bill, Cost cost) {
     List<Bill> parts = new ArrayList<>(List.of(bill));
-    if (budgets.changeRule() != ChangeRule.FORMAT_6) {
-      work.additionsAt(line.position())
-          .forEach(
-              it ->
-                  parts.add(
-                      new Bill(
-                          budgets.limitSet().amountsOf(it.asked()), it.decidedAtMs(), bill.party)));
-      lateReports
-          .getOrDefault(line.key(), List.of())
-          .forEach(it -> parts.add(new Bill(it.amounts(), it.timeMs(), bill.party)));
+
+    work.additionsAt(line.position())
+        .forEach(
+            it ->
+                parts.add(
+                    new Bill(
+                        budgets.limitSet().amountsOf(it.asked()), it.decidedAtMs(), bill.party)));
+    lateReports
+        .getOrDefault(line.key(), List.of())
+        .forEach(it -> parts.add(new Bill(it.amounts(), it.timeMs(), bill.party)));
+    if (parts.size() > 1 && budgets.formats().at(line.timeMs()) < 7) {
+      doubtItsFormat(line);
+      parts.subList(1, parts.size()).clear();
     }
     Cost rest = cost;
     for (Bill part : parts.reversed()) {
@@ -161,6 +163,21 @@ final class LoggedRefunds {
         biller.subjects().refund(bill.party, budget, line.timeMs(), refunded);
       }
     }
+  }
+
+  /** An upgrade would have given it other periods, or its line item another id. */
+  private void doubtItsFormat(WorkLine line) {
+    budgets.limitSet().remembered().stream()
+        .filter(
+            limit -> !budgets.formats().areKnown() && line.amounts().get(limit.spec().meter()) > 0)
+        .forEach(
+            limit ->
+                biller
+                    .doubts()
+                    .add(
+                        limit.id(),
+                        budgets.periods().periodAround(limit.id(), line.timeMs()),
+                        Formats.LACKING));
   }
 
   private @Nullable Bill billOf(WorkLine line) {
@@ -200,13 +217,16 @@ final class LoggedRefunds {
               restored.containsKey(key) ? restored.get(key) : work.recordAt(key);
           if (own != null) {
             long timeMs = refund.line.timeMs();
+            if (Details.itemOf(own.details()) != null) {
+              doubtItsFormat(refund.line);
+            }
             var record =
                 new KeyRecord.Refund(
                     timeMs,
                     own.record().decidedAtMs(),
                     refund.cost,
                     refund.whole,
-                    budgets.changeRule() != ChangeRule.FORMAT_6);
+                    budgets.formats().at(timeMs) >= 7);
             items.add(
                 new RestoreItem.OfRecord(
                         record.positionFor(key), Math.max(timeMs, own.endedAtMs()), record)

@@ -4,8 +4,8 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Pool;
-import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
 /** A workspace's limits and periods over all its holders, and what the logs add to them. */
 final class MergedBudgets {
   private final MergeInput.Calendar calendar;
-  private final int format;
+  private final Formats formats;
   private final MergedPeriods periods;
   private final ImagedHomes homes = new ImagedHomes();
   private final Events events = new Events(this);
@@ -25,14 +25,11 @@ final class MergedBudgets {
   private LimitHistory history;
   private long imagedAtMs = Long.MIN_VALUE;
 
-  /**
-   * @param format the old cluster's
-   */
-  MergedBudgets(MergeInput.Calendar calendar, int format) {
-    this.format = format;
+  MergedBudgets(MergeInput.Calendar calendar, Formats formats) {
+    this.formats = formats;
     this.calendar = calendar;
     periods = new MergedPeriods(calendar, this::limitSet);
-    history = new LimitHistory(imaged, changeRule(), calendar);
+    history = new LimitHistory(imaged, formats::ruleAt, calendar);
   }
 
   /** With the changes that have been defined. */
@@ -40,12 +37,8 @@ final class MergedBudgets {
     return history.latest();
   }
 
-  int format() {
-    return format;
-  }
-
-  ChangeRule changeRule() {
-    return ChangeRule.of(format >= 7);
+  Formats formats() {
+    return formats;
   }
 
   MergedPeriods periods() {
@@ -119,7 +112,7 @@ final class MergedBudgets {
               sinceMs));
       imaged = limitSet;
       imagedAtMs = Math.max(imagedAtMs, imageTimeMs);
-      history = new LimitHistory(limitSet, changeRule(), calendar);
+      history = new LimitHistory(limitSet, formats::ruleAt, calendar);
     }
   }
 
@@ -158,7 +151,7 @@ final class MergedBudgets {
   /** What the images leave of that limit's period, at the size that it has been given since. */
   long roomAt(Limit limit, long timeMs) {
     MergedBudget stored = periods.find(limit.id(), timeMs);
-    if (limit.spec().soft()) {
+    if (LimitKind.ofOneCounter(limit.spec()).isSoft()) {
       return Rules.MAX_AMOUNT;
     } else if (stored == null) {
       return limit.size();

@@ -1,19 +1,19 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.Position;
-import io.tallyhall.api.Rules;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.PartyBudgets;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Limit;
@@ -23,15 +23,15 @@ import io.tallyhall.ledger.subjects.Destination;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,16 +40,10 @@ import org.jspecify.annotations.Nullable;
  * overrides. The others are passed on as each image is read, since there may be many millions.
  */
 final class MergedSubjects {
-  /** The size that a logged override took the place of, or {@link Sizes#UNSET}. */
-  private record Replaced(int limit, long untilMs, long size) {}
-
-  private record Counted(Party party, MergedBudget budget) {}
-
   /** One counter, with all that go on in it. */
-  private record Total(Party party, int limit, long periodEndMs) {}
+  private record Total(Position row, int limit, long periodEndMs) {}
 
-  /** Usage that no line proves to have fitted, and the greatest size that the lines have met. */
-  private record Presumed(long used, long size) {}
+  private record Fitted(Object source, MergedBudget budget) {}
 
   private final String workspace;
   private final long hash;
@@ -57,12 +51,13 @@ final class MergedSubjects {
   private final List<LoggedChange.OfOverride> overrides;
   private final Set<Position> logged = new HashSet<>();
   private final Map<Position, SubjectRow> rows = new TreeMap<>();
-  private final Map<Position, List<Replaced>> replaced = new HashMap<>();
-  private final Set<Counted> withLoggedWork = new LinkedHashSet<>();
-  private final Map<Total, Long> loggedWork = new HashMap<>();
-  private final Map<Counted, Presumed> presumed = new HashMap<>();
-  private final Set<Counted> touched = new LinkedHashSet<>();
-  private final Map<Total, CounterLog> counterLogs = new HashMap<>();
+  private final Map<Position, SubjectReplay> replays = new TreeMap<>();
+
+  /** Where keys were lost: the sum of all the lines, and those of them that were not billed. */
+  private final Map<Total, Long> loggedWork = new LinkedHashMap<>();
+
+  private final Map<Total, List<SubjectReplay.Bill>> unbilled = new HashMap<>();
+  private final Map<Fitted, Long> fits = new HashMap<>();
   private final List<RestoreItem> records = new ArrayList<>();
 
   MergedSubjects(
@@ -111,24 +106,23 @@ final class MergedSubjects {
       boolean fits = limit != null && limit.spec().per() == request.party().level();
       if (limit != null && fits && (!limit.live() || isLiveSince(limit, line.timeMs()))) {
         SubjectRow row = rowOf(request.party(), limit);
+        long startMs = budgets.periods().periodAround(limit.id(), line.timeMs()).startMs();
+        SubjectReplay.Action override =
+            (own, limits) -> {
+              own.dropEndedOverrides(limits, line.timeMs());
+              own.override(limit, requireNonNullElse(request.size(), Sizes.UNSET), startMs);
+            };
         if (isMissing) {
-          row.repay(budgets.history().setAt(line.timeMs()), Undecided.NOTHING);
+          replayOf(row).addOverride(line.timeMs(), override);
+        } else {
+          override.makeOn(row, budgets.history().setAt(line.timeMs()));
         }
-        row.dropEndedOverrides(budgets.history().setAt(line.timeMs()), line.timeMs());
-        replaced
-            .computeIfAbsent(row.position(), _ -> new ArrayList<>())
-            .add(
-                new Replaced(
-                    limit.id(),
-                    line.timeMs(),
-                    row.overrides(limit) ? row.size(limit, Answer.NEVER) : Sizes.UNSET));
-        row.override(
-            limit,
-            requireNonNullElse(request.size(), Sizes.UNSET),
-            budgets.periods().periodAround(limit.id(), line.timeMs()).startMs());
         var answer =
             new Answer.Limit(
-                limit.name(), limit.spec(), row.size(limit, Answer.NEVER), limit.version());
+                limit.name(),
+                limit.spec(),
+                requireNonNullElse(request.size(), limit.size()),
+                limit.version());
         input.work().missingRecordOf(request, answer, line.timeMs()).ifPresent(records::add);
         made += line.timeMs() > budgets.imagedAtMs() ? 1 : 0;
       } else if (!fits && line.timeMs() > budgets.imagedAtMs()) {
@@ -174,111 +168,139 @@ final class MergedSubjects {
     }
   }
 
-  /** Counts the line for its party, if the limit is theirs. Returns how much of it fitted. */
-  long bill(
-      WorkLine line, Party party, MergedBudget budget, long amount, long held, long clockErrorMs) {
-    Limit limit = budgets.limitSet().limit(budget.limit);
-    if (!PartyBudgets.applies(limit.spec(), party)) {
-      return amount;
+  /** Notes work for its party, if the limit is theirs. */
+  void bill(Party party, SubjectReplay.Bill bill) {
+    Limit limit = budgets.limitSet().limit(bill.budget().limit);
+    if (PartyBudgets.applies(limit.spec(), party)) {
+      SubjectReplay replay = replayOf(rowOf(party, limit));
+      boolean mayHaveMissedIt =
+          budgets.history().racing(bill.timeMs(), limit.spec().meter()).stream()
+              .anyMatch(change -> change.limit() == limit.id());
+      replay.bills.add(
+          LimitKind.ofOneCounter(limit.spec()).isSoft() || mayHaveMissedIt
+              ? doubtful(bill, bill.amount())
+              : bill);
+      replay.hadHolds |= bill.endsByMs() > bill.timeMs();
     }
-    SubjectRow row = rowOf(party, limit);
-    if (asOf(line.timeMs(), limit).live()) {
-      row.follow(budgets.history().setAt(line.timeMs()));
+  }
+
+  /** For a hold that billed nothing. It matters only to a row that has logged work. */
+  void noteRelease(Party party) {
+    for (Per level : List.of(Per.SUBJECT, Per.MEMBER)) {
+      SubjectReplay replay = party.names(level) ? replays.get(party.rowAt(hash, 0, level)) : null;
+      if (replay != null) {
+        replay.hadHolds = true;
+      }
     }
-    long endMs = budget.period.endMs();
-    // Work that raced a change gets the greatest size.
-    long size =
-        timesOfSizes(row, line.timeMs() - 2 * clockErrorMs, line.timeMs() + 2 * clockErrorMs)
-            .filter(timeMs -> asOf(timeMs, limit).live())
-            .map(timeMs -> sizeAt(timeMs, row, limit, endMs))
-            .max()
-            .orElseGet(() -> sizeAt(line.timeMs(), row, limit, endMs));
-    long room = size - row.size(limit, endMs) + row.room(limit, endMs, line.timeMs());
-    long known =
-        budget.fitted(line, amount, Math.min(amount, held), held > 0 || line.mayHaveHeld());
-    long sure = mayHaveMissed(line, limit) ? 0 : known;
-    long fitted = Math.clamp(room, sure, line.shortfall().isEmpty() ? amount : known);
-
-    // An overrun has the time of its hold, so it may have taken the room of work that came first.
-    var counter = new Counted(party.upTo(limit.spec().per()), budget);
-    logOf(counter).work(line.timeMs(), amount);
-    Presumed before = presumed.getOrDefault(counter, new Presumed(0, size));
-    long greatestSize = Math.max(size, before.size);
-    long lacking = sure - Math.clamp(room + greatestSize - size, 0, sure);
-    long displaced = Math.min(lacking, before.used);
-    presumed.put(counter, new Presumed(before.used - displaced + fitted - sure, greatestSize));
-    row.count(limit, budget.period, Use.RECORD, 0, amount, fitted - displaced, line.timeMs());
-    budget.usedByParties += fitted - displaced;
-    return fitted;
   }
 
-  /** An instant for each size that the row's limits had within those times. */
-  private LongStream timesOfSizes(SubjectRow row, long fromMs, long throughMs) {
-    Stream<Long> changes =
-        Stream.concat(
-            budgets.history().timesOfChanges(fromMs, throughMs).stream(),
-            replaced.getOrDefault(row.position(), List.of()).stream()
-                .map(Replaced::untilMs)
-                .filter(timeMs -> fromMs < timeMs && timeMs <= throughMs));
-    return LongStream.concat(LongStream.of(fromMs), changes.mapToLong(Long::longValue));
-  }
-
-  private boolean mayHaveMissed(WorkLine line, Limit limit) {
-    return budgets.history().racing(line.timeMs(), limit.spec().meter()).stream()
-        .anyMatch(change -> change.limit() == limit.id());
-  }
-
-  private Limit asOf(long timeMs, Limit limit) {
-    LimitSet set = budgets.history().setAt(timeMs);
-    return limit.id() < set.limits().size() ? set.limit(limit.id()) : limit;
-  }
-
-  private long sizeAt(long timeMs, SubjectRow row, Limit limit, long endMs) {
-    Limit then = asOf(timeMs, limit);
-    return replaced.getOrDefault(row.position(), List.of()).stream()
-        .filter(it -> it.limit == limit.id() && it.untilMs > timeMs)
-        .findFirst()
-        .map(it -> it.size == Sizes.UNSET ? then.size() : it.size)
-        .orElseGet(() -> row.size(then, endMs));
+  private static SubjectReplay.Bill doubtful(SubjectReplay.Bill bill, long amount) {
+    return new SubjectReplay.Bill(
+        bill.source(), bill.budget(), bill.timeMs(), amount, 0, bill.endsByMs());
   }
 
   /** Where keys were lost: for all the lines, billed before or not. */
-  void noteLogged(Party party, MergedBudget budget, long amount, long timeMs) {
-    LimitSpec spec = budgets.limitSet().limit(budget.limit).spec();
-    if (PartyBudgets.applies(spec, party)) {
-      var counted = new Counted(party.upTo(spec.per()), budget);
-      withLoggedWork.add(counted);
-      logOf(counted).loggedWork(timeMs, amount);
-      loggedWork.merge(
-          totalOf(counted), amount, (sum, more) -> Math.min(sum + more, Rules.MAX_AMOUNT));
+  void noteLogged(Party party, SubjectReplay.Bill bill, boolean isBilled) {
+    Limit limit = budgets.limitSet().limit(bill.budget().limit);
+    if (PartyBudgets.applies(limit.spec(), party) && limit.spec().keepsWork()) {
+      SubjectRow row = rowOf(party, limit);
+      Destination in = replayOf(row).destinationOf(bill.budget(), budgets.limitSet());
+      var total = new Total(row.position(), in.limit().id(), in.period().endMs());
+      loggedWork.merge(total, bill.amount(), MergedBudget::sum);
+      if (!isBilled) {
+        unbilled.computeIfAbsent(total, _ -> new ArrayList<>()).add(bill);
+      }
     }
+  }
+
+  void refund(Party party, MergedBudget budget, long timeMs, Refunded refunded) {
+    Limit limit = budgets.limitSet().limit(budget.limit);
+    if (PartyBudgets.applies(limit.spec(), party)) {
+      replayOf(rowOf(party, limit)).addRefund(timeMs, budget, refunded);
+    }
+  }
+
+  /** Once all is noted. It names the periods whose bills depend on an order that no log has. */
+  void replay(MergeInput input, Doubts doubts) {
+    loggedWork.forEach((total, work) -> raiseToLogged(total, work, input.timeMs()));
+    replays.forEach(
+        (position, replay) -> {
+          SubjectRow imaged = requireNonNull(rows.get(position));
+          List<MergedBudget> periods =
+              replay.bills.stream()
+                  .map(SubjectReplay.Bill::budget)
+                  .distinct()
+                  .filter(
+                      it ->
+                          isReadable(replay.destinationOf(it, budgets.limitSet()), input.timeMs()))
+                  .toList();
+          List<SubjectReplay.Result> results =
+              List.of(
+                  replay.run(imaged, 0, false),
+                  replay.run(imaged, -input.clockErrorMs(), false),
+                  replay.run(imaged, input.clockErrorMs(), true));
+          SubjectReplay.Result best =
+              Collections.min(
+                  results,
+                  Comparator.comparingLong(
+                      it ->
+                          periods.stream()
+                              .mapToLong(
+                                  budget -> replay.usage(it, budget, input.timeMs()).overage())
+                              .sum()));
+          for (MergedBudget budget : periods) {
+            if (results.stream()
+                    .map(it -> replay.usage(it, budget, input.timeMs()).used())
+                    .distinct()
+                    .count()
+                > 1) {
+              Destination in = replay.destinationOf(budget, budgets.limitSet());
+              doubts.add(
+                  in.limit().id(),
+                  in.period(),
+                  "the order of a subject's work and a cut of its size");
+            }
+          }
+          rows.put(position, best.row());
+          periods.forEach(it -> it.usedByParties += replay.usage(best, it, input.timeMs()).used());
+          best.fits()
+              .forEach(
+                  (bill, amount) -> fits.put(new Fitted(bill.source(), bill.budget()), amount));
+        });
+  }
+
+  private static boolean isReadable(Destination in, long timeMs) {
+    return in.period().isEndless()
+        || in.period().endMs() + in.limit().spec().longestPeriodMs() > timeMs;
   }
 
   /** A row and the log each count no work twice, so neither does the greater of them. */
-  private void raiseToLogged(Counted counted, long timeMs) {
-    Destination in = destinationOf(counted.budget);
-    SubjectRow row = rowOf(counted.party, in.limit());
-    row.follow(budgets.limitSet());
-    LimitUsage known = row.usage(in.limit(), in.period(), timeMs, Undecided.NOTHING);
-    long missing = loggedWork.getOrDefault(totalOf(counted), 0L) - known.used() - known.overage();
-    if (counted.budget.unsure && missing > 0 && in.limit().spec().keepsWork()) {
-      row.count(in.limit(), in.period(), Use.RECORD, 0, missing, 0, timeMs);
+  private void raiseToLogged(Total total, long work, long timeMs) {
+    List<SubjectReplay.Bill> lines = unbilled.getOrDefault(total, List.of());
+    if (lines.stream().noneMatch(it -> it.budget().unsure)) {
+      return;
+    }
+    SubjectReplay replay = requireNonNull(replays.get(total.row));
+    LimitUsage known =
+        replay.usage(
+            replay.run(requireNonNull(rows.get(total.row)), 0, false),
+            lines.getFirst().budget(),
+            timeMs);
+    long missing = work - known.used() - known.overage();
+    for (SubjectReplay.Bill line : lines.reversed()) {
+      if (missing > 0) {
+        replay.bills.add(doubtful(line, Math.min(missing, line.amount())));
+      }
+      missing -= line.amount();
     }
   }
 
-  private Destination destinationOf(MergedBudget budget) {
-    return Destination.of(
-        budgets.limitSet(), budgets.limitSet().limit(budget.limit), budget.period);
-  }
-
-  private Total totalOf(Counted counted) {
-    Destination in = destinationOf(counted.budget);
-    return new Total(counted.party, in.limit().id(), in.period().endMs());
+  /** After {@link #replay}: how much of that line's or hold's {@code amount} fitted its party. */
+  long fitOf(Object source, MergedBudget budget, long amount) {
+    return fits.getOrDefault(new Fitted(source, budget), amount);
   }
 
   void addItemsTo(List<RestoreItem> items, long timeMs) {
-    withLoggedWork.forEach(counted -> raiseToLogged(counted, timeMs));
-    touched.forEach(counted -> repayBeforeCuts(counted, logOf(counted)));
     items.addAll(records);
     for (SubjectRow row : rows.values()) {
       row.repay(budgets.limitSet(), Undecided.NOTHING);
@@ -289,36 +311,8 @@ final class MergedSubjects {
     }
   }
 
-  /** What a size, a raise or a refund had room for stays used, whatever cut came later. */
-  private void repayBeforeCuts(Counted counted, CounterLog log) {
-    Destination in = destinationOf(counted.budget);
-    Limit limit = budgets.limitSet().limit(counted.budget.limit);
-    SubjectRow row = rowOf(counted.party, limit);
-    row.follow(budgets.limitSet());
-    long endMs = counted.budget.period.endMs();
-    long fromMs = Math.max(counted.budget.period.startMs(), budgets.homes().firstTimeMs());
-    if (endMs <= fromMs) {
-      return;
-    }
-    for (long changeMs : timesOfSizes(row, fromMs, endMs).filter(it -> it > fromMs).toArray()) {
-      if (limit.wasLiveAt(changeMs - 1) && limit.spec().keepsWork()) {
-        long size = sizeAt(changeMs - 1, row, limit, endMs);
-        row.repayAtSize(in, size - log.roomSince(changeMs), log.workSince(changeMs));
-      }
-    }
-  }
-
-  private CounterLog logOf(Counted counted) {
-    touched.add(counted);
-    return counterLogs.computeIfAbsent(totalOf(counted), _ -> new CounterLog());
-  }
-
-  void refund(Party party, MergedBudget budget, long timeMs, Refunded refunded) {
-    Limit limit = budgets.limitSet().limit(budget.limit);
-    if (PartyBudgets.applies(limit.spec(), party)) {
-      rowOf(party, limit).count(limit, budget.period, refunded);
-      logOf(new Counted(party.upTo(limit.spec().per()), budget)).refund(timeMs, refunded.room());
-    }
+  private SubjectReplay replayOf(SubjectRow row) {
+    return replays.computeIfAbsent(row.position(), _ -> new SubjectReplay(budgets.history()));
   }
 
   private RestoreItem itemOf(SubjectRow row, long timeMs) {

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 final class MergedWindow {
   private record Work(long timeMs, long amount, boolean wasHeld) {}
 
+  /** Work enters the window when home judges it, which is at most so long after its key's time. */
+  private static final long LONGEST_CLAIM_MS = 10_000;
+
   private final long windowMs;
   private final List<Work> lacking = new ArrayList<>();
   private final List<Work> inBackup = new ArrayList<>();
@@ -62,21 +65,34 @@ final class MergedWindow {
   }
 
   /**
-   * All such work came after the first image, so it is at most what the backup's keys leave
-   * unexplained since then, or since any earlier slot began.
+   * No more than it truly is, so that the window never counts too little. It is what the backup's
+   * keys leave unexplained of the window's growth since the first image, or of the whole window if
+   * the log reaches back so far.
    */
   private long countedWithoutKeys() {
-    Window known = plus(Window.EMPTY, inBackup.stream());
-    long least =
+    long atFirst = first.totalAt(lastMs);
+    long ofGrowth =
         last.totalAt(lastMs)
-            - first.totalAt(lastMs)
-            - plus(Window.EMPTY, inBackup.stream().filter(work -> work.timeMs > firstMs))
-                .totalAt(lastMs);
-    for (Window slot = first; slot != null; slot = slot.older()) {
-      long atMs = Math.max(lastMs, slot.leavesAtMs() - 1);
-      least = Math.min(least, last.totalAt(atMs) - known.totalAt(atMs));
-    }
-    return least;
+            - atFirst
+            - mostCounted(
+                inBackup.stream().filter(work -> work.timeMs + LONGEST_CLAIM_MS > firstMs));
+    boolean reachesBack =
+        atFirst
+            <= mostCounted(
+                Stream.concat(inBackup.stream(), lacking.stream())
+                    .filter(work -> work.timeMs <= firstMs));
+    return reachesBack
+        ? Math.max(ofGrowth, last.totalAt(lastMs) - mostCounted(inBackup.stream()))
+        : ofGrowth;
+  }
+
+  private long mostCounted(Stream<Work> some) {
+    return plus(
+            Window.EMPTY,
+            some.map(
+                work ->
+                    new Work(Math.min(lastMs, work.timeMs + LONGEST_CLAIM_MS), work.amount, false)))
+        .totalAt(lastMs);
   }
 
   private Window plus(Window start, Stream<Work> some) {

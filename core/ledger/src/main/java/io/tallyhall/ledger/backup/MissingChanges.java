@@ -241,9 +241,8 @@ final class MissingChanges {
       String name, List<TimedChange> sizes, Queue<TimedChange> grants) {
     List<TimedChange> chain = new ArrayList<>();
     long version = budgets.homes().limits().versionOf(name);
-    if (version == 0 && !sizes.isEmpty() && sizes.getFirst().version() != 1) {
-      version = budgets.settings().latest().versionOfANewName() - 1;
-    }
+
+    long firstVersion = budgets.settings().latest().versionOfANewName();
     TimedChange last = null;
     for (TimedChange size : sizes) {
       ChangeLine line = size.line();
@@ -253,12 +252,21 @@ final class MissingChanges {
               : line.endsAs(last.line());
       long step = idle ? 0 : 1;
       boolean versioned = line.version() > 0;
+      long least =
+          !idle
+                  && line.request() instanceof Request.PutLimit
+                  && (!versioned || line.version() >= firstVersion)
+              ? firstVersion
+              : 0;
+      // A version that leaps says nothing of the grants before it.
+      boolean countsGrants = versioned && (least <= version + 1 || line.version() > least);
       while (!grants.isEmpty()
-          && (versioned
+          && (countsGrants
               ? version + step < line.version() && grants.element().fromMs() <= size.throughMs()
               : grants.element().atMs() <= size.atMs())) {
         chain.add(numbered(grants.remove(), ++version));
       }
+      version = Math.max(version, least - 1);
       if (versioned && version + step != line.version()) {
         timesAreCrossed |= !grants.isEmpty();
         doubts.add(

@@ -11,7 +11,6 @@ import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.ledger.Plans;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.StoredPlan;
-import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,14 +39,14 @@ final class PlanHistory {
   /**
    * @param imageMs the time of the image that has {@code imaged}; 0 if that is lost
    */
-  PlanHistory(Plans imaged, long imageMs, ChangeRule rule, MergeInput input, MergeReport report) {
+  PlanHistory(Plans imaged, long imageMs, Formats formats, MergeInput input, MergeReport report) {
     List<PlanLine> logged =
         input.changes().stream()
             .filter(PlanLine.class::isInstance)
             .map(PlanLine.class::cast)
             .sorted(Comparator.comparingLong(PlanLine::timeMs))
             .toList();
-    List<PlanLine> lines = FilledLines.ofPlans(logged, imaged, imageMs, rule);
+    List<PlanLine> lines = FilledLines.ofPlans(logged, imaged, imageMs, formats);
     backup = input.work();
     imaged.items().forEach(last::add);
     for (PlanLine line : lines) {

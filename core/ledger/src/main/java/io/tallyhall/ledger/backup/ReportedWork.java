@@ -42,20 +42,21 @@ final class ReportedWork {
 
   private final WorkLog work;
   private final LimitSet limits;
-  private final boolean usesFormat7;
+  private final Formats formats;
   private final IdentityHashMap<WorkLine, Bill> bills = new IdentityHashMap<>();
 
   /** With the time under which the last record of each is stored. */
   private record Stored(EndedHold ended, long atMs) {}
 
+  private final Map<Position, Hold> openHolds = new HashMap<>();
   private final Map<Position, Stored> stored = new HashMap<>();
 
   /** The newest addition of each key whose own record the backup lacks. */
   private final Map<Position, KeyRecord.Addition> orphans = new HashMap<>();
 
-  /** The limits and the format are the backup's. */
-  ReportedWork(WorkLog work, LimitSet limits, boolean usesFormat7) {
-    this.usesFormat7 = usesFormat7;
+  /** The limits are the backup's. */
+  ReportedWork(WorkLog work, LimitSet limits, Formats formats) {
+    this.formats = formats;
     this.work = work;
     this.limits = limits;
   }
@@ -98,7 +99,13 @@ final class ReportedWork {
         refund.billing(Op.COMMIT, totals, open.decidedAtMs()), Bill.COMMIT, List.of());
   }
 
+  /** The backup's open hold, whose party and line item the key's late reports share. */
+  @Nullable Hold openHoldOf(WorkLine line) {
+    return openHolds.isEmpty() ? null : openHolds.get(line.position());
+  }
+
   private List<WorkLine> ofOpenHold(WorkLine line, Hold hold) {
+    openHolds.put(line.position(), hold);
     List<WorkLine> steps = work.totalsOf(line);
     Cost known =
         hold.progress() == null ? hold.cost().beyond(hold.cost()) : hold.progress().totals();
@@ -203,7 +210,8 @@ final class ReportedWork {
       return List.of();
     }
     var added =
-        new KeyRecord.Addition(line.timeMs(), before.ended.nextLink(usesFormat7), excess, fit);
+        new KeyRecord.Addition(
+            line.timeMs(), before.ended.nextLink(formats.at(line.timeMs()) >= 7), excess, fit);
     long atMs = Math.max(before.atMs, line.timeMs());
     stored.put(line.position(), new Stored(new EndedHold(before.ended.end(), added), atMs));
     return List.of(new RestoreItem.OfRecord(added.positionFor(line.position()), atMs, added));

@@ -5,6 +5,7 @@ import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.limits.ChangeRule;
+import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.Comparator;
 import java.util.List;
 
@@ -15,7 +16,7 @@ import java.util.List;
 final class SignUp {
   enum Verdict {
     GOT_THE_PLAN,
-    LIKELY,
+
     WENT_WITHOUT,
     UNKNOWN
   }
@@ -65,27 +66,39 @@ final class SignUp {
     if (changes.isEmpty()) {
       return Verdict.GOT_THE_PLAN;
     }
-    // See WorkspaceSettings.versionOfANewName.
     if (changes.stream()
-        .anyMatch(
-            line ->
-                line.version() == 1
-                    && (rule != ChangeRule.FORMAT_6 || plan.limit(line.name()) != null)
-                    && !changesNothingOf(plan, line))) {
+        .anyMatch(line -> line.version() >= WorkspaceSettings.FIRST_VERSION_AFTER_THE_DEFAULT)) {
+      return Verdict.GOT_THE_PLAN;
+    } else if (changes.stream().anyMatch(line -> rulesOut(plan, line, rule))) {
       return Verdict.WENT_WITHOUT;
     }
     ChangeLine first = changes.getFirst();
-    boolean metALimit =
-        changes.stream()
-            .filter(line -> line.name().equals(first.name()))
-            .noneMatch(line -> line.request() instanceof Request.PutLimit && line.version() <= 1);
-    // A log that lacks the first PUT has the same versions, so a logged call must bear them out.
-    if ((metALimit && firstCallMs <= first.timeMs() + clocks.errorMs())
+    boolean metItsLimit =
+        plan.limit(first.name()) != null
+            && changes.stream()
+                .filter(line -> line.name().equals(first.name()))
+                .noneMatch(
+                    line -> line.request() instanceof Request.PutLimit && line.version() <= 1);
+    if (metItsLimit
         || Math.min(firstCallMs, firstOverrideMs) < first.sentAtMs() - clocks.errorMs()
         || plan.limits().stream().anyMatch(limit -> isNeeded(limit.spec().meter()))) {
       return Verdict.GOT_THE_PLAN;
     }
-    return metALimit ? Verdict.LIKELY : Verdict.UNKNOWN;
+    // Before format 7 no answer shows the plan, so only a logged call can.
+    boolean cameFirst =
+        rule == ChangeRule.FORMAT_6
+            && first.version() > 0
+            && plan.limit(first.name()) == null
+            && firstCallMs > first.timeMs() + clocks.errorMs();
+    return cameFirst ? Verdict.WENT_WITHOUT : Verdict.UNKNOWN;
+  }
+
+  private static boolean rulesOut(Plan plan, ChangeLine line, ChangeRule rule) {
+    boolean isTooLow =
+        rule == ChangeRule.FORMAT_6
+            ? line.version() == 1 && plan.limit(line.name()) != null
+            : line.version() > 0;
+    return isTooLow && line.request() instanceof Request.PutLimit && !changesNothingOf(plan, line);
   }
 
   /** The workspace may have given the plan's limit a calendar of its own. */

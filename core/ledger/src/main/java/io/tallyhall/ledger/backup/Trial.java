@@ -39,6 +39,9 @@ final class Trial {
    */
   final IdentityHashMap<Object, Boolean> endedHolds = new IdentityHashMap<>();
 
+  /** How many calls had more room than their lines say. Another limit may have had less. */
+  int missedShortfalls;
+
   /** Whether credit came due, before which the order of calls may matter. */
   final boolean hasDueEvents;
 
@@ -60,7 +63,10 @@ final class Trial {
     var start = new MergedAccount(workspace, budgets, earlier, schedule.guess, this::noteFit);
     ledger =
         new SoleLedger(
-            start.account, budgets.format(), budgets.startMs(), budgets.periods()::periodToOpen);
+            start.account,
+            schedule.guess.isUpgraded() ? Formats.NEWEST : budgets.formats().at(budgets.startMs()),
+            budgets.startMs(),
+            budgets.periods()::periodToOpen);
     calls = new TrialCalls(ledger, schedule, this::noteFit);
     start.ended.forEach(calls::noteFitted);
     start.holds.forEach(calls::resume);
@@ -197,6 +203,12 @@ final class Trial {
     Work work = call.work();
     fits.computeIfAbsent(call.budget(), _ -> new IdentityHashMap<>())
         .merge(work.source(), Math.max(amount, call.fitted()), Long::sum);
+    if (work.source() instanceof WorkLine line
+        && !line.shortfall().isZero()
+        && !call.budget().isSoft()
+        && amount > call.fitted()) {
+      missedShortfalls++;
+    }
     if (work.kind() == Work.Kind.OPEN_HOLD) {
       endedHolds.merge(work.source(), call.end().timeMs() < work.endsByMs(), Boolean::logicalOr);
     }

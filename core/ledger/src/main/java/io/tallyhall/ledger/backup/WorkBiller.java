@@ -122,6 +122,17 @@ record WorkBiller(
         Hold commits = holdsIn.remove(budget) ? hold : null;
         long imagedHold = commits == null ? 0 : limitSet.amountOn(limit, commits.cost());
         budget.bill(line, limitSet.amountOn(limit, asked), commits, imagedHold, held);
+        long amount = limitSet.amountOn(limit, asked);
+        subjects.bill(
+            Details.partyOf(
+                work().detailsOf(line, hold == null ? reported.openHoldOf(line) : hold)),
+            new SubjectReplay.Bill(
+                line,
+                budget,
+                line.timeMs(),
+                amount,
+                budget.fitted(line, amount, Math.min(amount, imagedHold), held),
+                line.timeMs() + (held ? Work.LONGEST_HOLD_MS : 0)));
       }
       Per level = limitSet.limit(limit).spec().per();
       if (!Details.partyOf(work().detailsOf(line, hold)).names(level)) {
@@ -215,7 +226,7 @@ record WorkBiller(
       List<MergedBudget> countedIn,
       ToLongBiFunction<MergedBudget, Long> fitted) {
     return recordsOf(line, hold, countedIn, fitted).stream()
-        .map(record -> placed(record, line, hold))
+        .map(record -> placed(record, line, hold == null ? reported.openHoldOf(line) : hold))
         .toList();
   }
 
@@ -251,7 +262,6 @@ record WorkBiller(
     return bill != null && bill.isAddition() ? bill.holdMs() : line.timeMs();
   }
 
-  /** Counts the line for its subject too. */
   private Fit fitOf(
       WorkLine line,
       @Nullable Hold hold,
@@ -264,16 +274,7 @@ record WorkBiller(
       long amount = limitSet.amountOn(budget.limit, asked);
       long held = hold == null ? 0 : limitSet.amountOn(budget.limit, hold.cost());
       long fits = fitted.applyAsLong(budget, amount);
-      fits =
-          Math.min(
-              fits,
-              subjects.bill(
-                  line,
-                  Details.partyOf(work().detailsOf(line, hold)),
-                  budget,
-                  amount,
-                  held,
-                  input.clockErrorMs()));
+
       fit = fit.within(limitSet.limit(budget.limit), Math.max(fits, held));
     }
     return line.shortfall().isEmpty() ? fit : asLogged(line, fit, countedIn);
@@ -354,6 +355,7 @@ record WorkBiller(
                 }
               });
     }
+    subjects.noteRelease(Details.partyOf(work().detailsOf(line, hold)));
     Cost cost = hold == null ? budgets.limitSet().costOf(line.amounts()) : hold.terms().reserved();
     if (cost == null || (hold == null && line.timeMs() <= gaps.forgottenThroughMs())) {
       return null;
@@ -483,7 +485,10 @@ record WorkBiller(
         boolean held = hold != null || line.mayHaveHeld();
         MergedBudget budget = budgets.periods().at(limit.id(), timeMs);
         budget.noteLogged(line, timeMs, amount, held, !inDoubt && billedIn.contains(budget));
-        subjects.noteLogged(Details.partyOf(work().detailsOf(line, hold)), budget, amount, timeMs);
+        subjects.noteLogged(
+            Details.partyOf(work().detailsOf(line, hold)),
+            new SubjectReplay.Bill(line, budget, timeMs, amount, 0, timeMs),
+            !inDoubt && billedIn.contains(budget));
       }
     }
   }

@@ -9,7 +9,7 @@ import io.tallyhall.ledger.SoleLedger;
 import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Standing;
-import io.tallyhall.ledger.limits.ChangeRule;
+import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one account of all that a workspace's holders had, and of its callers' logged work. */
@@ -57,13 +58,17 @@ final class WorkspaceMerger {
   private long countedThroughMs = Long.MIN_VALUE;
 
   WorkspaceMerger(
-      String name, MergeInput input, List<LoggedChange> changes, MergeReport report, int format) {
+      String name,
+      MergeInput input,
+      List<LoggedChange> changes,
+      MergeReport report,
+      Formats formats) {
     this.name = name;
     this.input = input;
     log = changes;
     this.report = report;
     history = new MergedHistory(name);
-    budgets = new MergedBudgets(input.calendar(), format);
+    budgets = new MergedBudgets(input.calendar(), formats);
     subjects = new MergedSubjects(name, budgets, input.work(), changes);
   }
 
@@ -114,9 +119,7 @@ final class WorkspaceMerger {
     holds.values().forEach(each -> budgets.periods().of(each.hold));
     input.work().releaseRecordedHolds(name, budgets.limitSet());
     Map<Position, Hold> released = takeReleasedHolds();
-    ReportedWork reported =
-        new ReportedWork(
-            input.work(), budgets.limitSet(), budgets.changeRule() != ChangeRule.FORMAT_6);
+    ReportedWork reported = new ReportedWork(input.work(), budgets.limitSet(), budgets.formats());
     List<WorkLine> lines = input.work().callsOf(name, budgets.limitSet(), this::holdAt, reported);
     WorkBiller biller = new WorkBiller(budgets, input, gaps, doubts, reported, subjects);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
@@ -233,15 +236,13 @@ final class WorkspaceMerger {
             replay.answers.values().stream()
                 .filter(it -> it instanceof Answer.TakenBack taken && !taken.replayed())
                 .count();
+    open.forEach(each -> noteForItsParty(each.hold, replay));
+    subjects.replay(input, doubts);
     for (Billed each : billed) {
       WorkLine line = each.work.line;
       if (each.work.getsRecord()) {
         addRecords(
-            biller.answer(
-                line,
-                each.work.hold,
-                each.budgets,
-                (budget, amount) -> replay.fitOf(line, budget, amount)),
+            biller.answer(line, each.work.hold, each.budgets, fitsOf(line, replay)),
             each.work.fate == Fate.BILLED || line.timeMs() > countedThroughMs);
       }
     }
@@ -257,6 +258,27 @@ final class WorkspaceMerger {
     doubts.report(name, budgets, report);
     if (report.keepsBillsOf.test(name)) {
       report.bills.computeIfAbsent(name, _ -> new Bills()).note(budgets, replay.ledger);
+    }
+  }
+
+  private ToLongBiFunction<MergedBudget, Long> fitsOf(Object source, Trial replay) {
+    return (budget, amount) ->
+        Math.min(replay.fitOf(source, budget, amount), subjects.fitOf(source, budget, amount));
+  }
+
+  private void noteForItsParty(Hold hold, Trial replay) {
+    Cost totals = hold.terms().totals();
+    if (!replay.endedHolds.containsKey(hold)) {
+      subjects.hold(hold);
+    } else if (totals != null) {
+      long endMs = Math.min(hold.expiresAtMs(), input.timeMs());
+      for (MergedBudget budget : budgets.periods().of(hold)) {
+        long amount = budgets.limitSet().amountOn(budget.limit, totals);
+        long covered = Math.min(amount, budgets.limitSet().amountOn(budget.limit, hold.cost()));
+        subjects.bill(
+            Details.partyOf(hold.details()),
+            new SubjectReplay.Bill(hold, budget, endMs, amount, covered, endMs));
+      }
     }
   }
 
@@ -420,16 +442,12 @@ final class WorkspaceMerger {
     Hold hold = imaged.hold;
     Boolean endedEarly = replay.endedHolds.get(hold);
     if (endedEarly == null) {
-      subjects.hold(hold);
+
       keyItems.add(new RestoreItem.OfHold(name, hold));
       return;
     }
     report.endedHolds += endedEarly ? 1 : 0;
     long endMs = endedEarly ? Math.min(hold.expiresAtMs(), imaged.imageTimeMs) : hold.expiresAtMs();
-    addRecords(
-        List.of(
-            biller.expire(
-                name, hold, endMs, (budget, amount) -> replay.fitOf(hold, budget, amount))),
-        true);
+    addRecords(List.of(biller.expire(name, hold, endMs, fitsOf(hold, replay))), true);
   }
 }

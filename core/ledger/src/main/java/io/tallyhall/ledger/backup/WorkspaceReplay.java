@@ -6,6 +6,7 @@ import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Moment;
@@ -16,8 +17,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +83,8 @@ final class WorkspaceReplay {
     this.keys = keys;
     this.clocks = clocks;
     this.doubts = doubts;
-    filled = new FilledLines(log, budgets.imagedLimits(), clocks.imageMs(), budgets.changeRule());
+    filled =
+        new FilledLines(log, budgets.imagedLimits(), clocks.imageMs(), budgets.formats(), doubts);
     this.log = filled.log();
     trial = new LimitHistory(budgets.imagedLimits());
     applies = new ArrayDeque<>(plans.applies());
@@ -160,8 +164,11 @@ final class WorkspaceReplay {
       giveDefaultAt(line.sentAtMs() - clocks.errorMs(), false);
     }
     Transition change =
-        Transition.of(
-            budgets.changeRule(), limitsAt(line.timeMs()), action, plan, momentAt(line.timeMs()));
+        transitionAt(
+            line.timeMs(),
+            rule ->
+                Transition.of(
+                    rule, limitsAt(line.timeMs()), action, plan, momentAt(line.timeMs())));
     if (change.settings().version() != line.version()) {
       lacking =
           "a change of the workspace, or the order of those near %s, whose version %d does not follow from %d"
@@ -170,6 +177,21 @@ final class WorkspaceReplay {
     make(change, new Occasion(line.place(), line.sentAtMs(), line.timeMs(), line.usage(), false));
     trial.define(change.settings().withVersion(line.version()), reachedMs);
     keys.add(line, trial.latest().settings().view());
+  }
+
+  /** By the rules of that time. It names the limits on which an upgrade would have told. */
+  private Transition transitionAt(long timeMs, Function<ChangeRule, Transition> byRule) {
+    Transition change = byRule.apply(budgets.formats().ruleAt(timeMs));
+    if (!budgets.formats().areKnown()) {
+      Transition upgraded = byRule.apply(ChangeRule.FORMAT_7);
+      Stream.concat(change.puts().stream(), upgraded.puts().stream())
+          .filter(
+              put ->
+                  change.puts().contains(put) != upgraded.puts().contains(put)
+                      || !Objects.equals(change.continuedBy(put), upgraded.continuedBy(put)))
+          .forEach(put -> doubts.add(put.name(), timeMs, Doubts.FROM_THEN_ON, Formats.LACKING));
+    }
+    return change;
   }
 
   private void makeUnaskedUntil(long untilMs, long signUpUntilMs) {
@@ -187,7 +209,7 @@ final class WorkspaceReplay {
         signUp = null;
       } else if (nextMs == dueMs) {
         make(
-            Transition.ofDue(budgets.changeRule(), limitsAt(dueMs), momentAt(dueMs)),
+            transitionAt(dueMs, rule -> Transition.ofDue(rule, limitsAt(dueMs), momentAt(dueMs))),
             unasked("its pending change", dueMs, dueMs + DUE_SLACK_MS, true));
       } else {
         apply(applies.remove());
@@ -196,10 +218,13 @@ final class WorkspaceReplay {
   }
 
   private void apply(PlanHistory.Span apply) {
-    if (!Transition.ofApplied(budgets.changeRule(), trial.latest(), apply.plan())
+    if (!Transition.ofApplied(
+            budgets.formats().ruleAt(apply.throughMs()), trial.latest(), apply.plan())
         .changesNothing()) {
       Transition change =
-          Transition.ofApplied(budgets.changeRule(), limitsAt(apply.throughMs()), apply.plan());
+          transitionAt(
+              apply.throughMs(),
+              rule -> Transition.ofApplied(rule, limitsAt(apply.throughMs()), apply.plan()));
       if (change.refusal() == null) {
         make(change, unasked(apply.place(), apply.fromMs(), apply.throughMs(), false));
       }
@@ -211,15 +236,13 @@ final class WorkspaceReplay {
     if (defaults.isEmpty()) {
       return;
     }
-    SignUp.Verdict verdict = start.verdictOn(defaults.getLast().plan(), budgets.changeRule());
+    SignUp.Verdict verdict =
+        start.verdictOn(defaults.getLast().plan(), budgets.formats().ruleAt(start.atMs()));
     boolean byALoggedCall = start.beganWithALoggedCall();
-    if (verdict == SignUp.Verdict.LIKELY) {
-      lacking = "its first PUT or first call, to tell whether a call brought the default plan";
-    } else if (verdict == SignUp.Verdict.UNKNOWN) {
+    if (verdict == SignUp.Verdict.UNKNOWN) {
       lacking = "a version that tells whether a call brought the default plan before its first PUT";
     }
     if (verdict == SignUp.Verdict.GOT_THE_PLAN
-        || verdict == SignUp.Verdict.LIKELY
         || (verdict == SignUp.Verdict.UNKNOWN && byALoggedCall)) {
       giveDefaultAt(start.atMs(), byALoggedCall);
       firstCallMs = byALoggedCall ? start.firstCallMs : 0;
@@ -241,7 +264,7 @@ final class WorkspaceReplay {
     }
     PlanHistory.Span last = defaults.getLast();
     Transition change =
-        Transition.ofDefault(budgets.changeRule(), limitsAt(timeMs - 1), last.plan());
+        Transition.ofDefault(budgets.formats().ruleAt(timeMs), limitsAt(timeMs - 1), last.plan());
     if (defaults.size() > 1 || !plans.knowsTheDefaultSince(clocks.imageMs())) {
       lacking = "a put_workspace line for the default plan that it got, since the default changed";
     } else if (!byALoggedCall

@@ -29,6 +29,9 @@ public record WorkspaceSettings(
     @Nullable Scheduled scheduled,
     Lifecycle life,
     boolean beganOnTheDefault) {
+  /** So far above 1 that a log which merely lacks some changes does not look the same. */
+  public static final long FIRST_VERSION_AFTER_THE_DEFAULT = 1_000_001;
+
   /** In the stored version. */
   private static final long BEGAN_ON_THE_DEFAULT = 1L << 62;
 
@@ -91,11 +94,11 @@ public record WorkspaceSettings(
   }
 
   /**
-   * The default plan takes the first version of every name. The call that brought it may be in no
-   * log, so a restore learns of it from the next PUT's answer.
+   * The call that brought the default plan may be in no log, so a restore learns of it from the
+   * next PUT's answer.
    */
   public long versionOfANewName() {
-    return beganOnTheDefault ? 2 : 1;
+    return beganOnTheDefault ? FIRST_VERSION_AFTER_THE_DEFAULT : 1;
   }
 
   /** Once a limit is put. */

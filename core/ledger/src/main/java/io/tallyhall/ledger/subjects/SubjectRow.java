@@ -205,15 +205,6 @@ public final class SubjectRow {
     }
   }
 
-  /** For a restore: as it was at that size, before the later work had been counted. */
-  public void repayAtSize(Destination in, long size, long laterWork) {
-    Counter counter = find(in.limit().id(), in.period().endMs());
-    if (counter != null) {
-      long room = Math.min(size + counter.refunded.room(), Rules.MAX_AMOUNT);
-      counter.repay(Math.min(counter.overage - laterWork, room - taken(in.limit(), counter)));
-    }
-  }
-
   private static long roomAt(Peak peak, Limit limit, Counter counter) {
     return Math.min(counter.refunded.room() + peak.size(), Rules.MAX_AMOUNT)
         - taken(limit, counter);

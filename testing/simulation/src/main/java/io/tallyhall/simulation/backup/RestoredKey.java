@@ -71,10 +71,15 @@ sealed class RestoredKey permits RestoredStream {
   }
 
   /** A resend must not be decided anew, whenever it comes. */
-  void resendEarly(Inquiry inquiry) {
+  void resendEarly(Inquiry inquiry, Runnable turnedAway) {
     inquiry.tryOnce(
         resend(),
-        answer -> require(!isNewDecision(answer), "was decided again during a restore: " + answer));
+        answer -> {
+          require(!isNewDecision(answer), "was decided again during a restore: " + answer);
+          if (answer.status() == Status.BUSY || answer.status() == Status.MOVING) {
+            turnedAway.run();
+          }
+        });
   }
 
   /**

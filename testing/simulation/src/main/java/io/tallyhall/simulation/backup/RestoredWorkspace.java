@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +75,10 @@ public final class RestoredWorkspace {
   }
 
   /** For while the restore runs, or after it was interrupted. */
-  public void resendAKey(SeededRandom random) {
+  public void resendAKey(SeededRandom random, AtomicInteger mayBeAnswered) {
     if (!keys.isEmpty()) {
-      random.pick(keys).resendEarly(inquiry);
+      mayBeAnswered.incrementAndGet();
+      random.pick(keys).resendEarly(inquiry, mayBeAnswered::decrementAndGet);
     }
   }
 

@@ -1,0 +1,25 @@
+package io.tallyhall.cli.backup;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+
+/** Chooses the seeds of a test of random restores, and counts what it has compared. */
+final class RandomRestores {
+  private final Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+
+  /** {@code -Drestore.seed} and {@code -Drestore.seeds} choose others, without {@code usual}. */
+  static IntStream seeds(IntStream usual) {
+    int first = Integer.getInteger("restore.seed", 0);
+    IntStream chosen = IntStream.range(first, first + Integer.getInteger("restore.seeds", 12));
+    return first == 0 ? IntStream.concat(chosen, usual) : chosen;
+  }
+
+  void count(String what) {
+    counts.merge(what, 1, Integer::sum);
+  }
+
+  void show() {
+    System.out.println("Restores compared: " + counts);
+  }
+}

@@ -1,0 +1,45 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.ledger.limits.ChangeRule;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The old cluster's format at each instant, which chose the rules for each call. */
+final class Formats {
+  static final int NEWEST = 7;
+
+  /** For a bill or an id that depends on an upgrade which may have followed the backup. */
+  static final String LACKING =
+      "a format line, to tell whether the cluster was upgraded after the backup";
+
+  private final NavigableMap<Long, Integer> since = new TreeMap<>();
+  private final boolean isKnown;
+
+  Formats(int imaged, List<LoggedChange.OfFormat> lines) {
+    since.put(Long.MIN_VALUE, imaged);
+    lines.stream()
+        .filter(it -> it.format() > imaged)
+        .forEach(it -> since.put(it.timeMs(), it.format()));
+    isKnown = imaged == NEWEST || !lines.isEmpty();
+  }
+
+  /** If not, the backup's format is taken to have lasted. */
+  boolean areKnown() {
+    return isKnown;
+  }
+
+  int at(long timeMs) {
+    return Collections.max(since.headMap(timeMs, true).values());
+  }
+
+  ChangeRule ruleAt(long timeMs) {
+    return ChangeRule.of(at(timeMs) >= 7);
+  }
+
+  Set<Long> risesAfter(long timeMs) {
+    return since.tailMap(timeMs, false).keySet();
+  }
+}

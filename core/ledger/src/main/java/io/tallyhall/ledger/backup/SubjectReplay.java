@@ -1,0 +1,149 @@
+package io.tallyhall.ledger.backup;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.LimitKind;
+import io.tallyhall.ledger.budget.Refunded;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.subjects.Destination;
+import io.tallyhall.ledger.subjects.SubjectRow;
+import io.tallyhall.ledger.subjects.Undecided;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Makes the logged work, refunds and overrides of one subject or member again on its row, in the
+ * order of their times and each with the limits of its time.
+ */
+final class SubjectReplay {
+  /**
+   * @param source its line, or else its hold
+   * @param fitted the part of the {@code amount} that is known to be no overage
+   * @param endsByMs after {@code timeMs} if it had a hold
+   */
+  record Bill(
+      Object source, MergedBudget budget, long timeMs, long amount, long fitted, long endsByMs) {}
+
+  /** Changes the row, given the limits that stand. */
+  interface Action {
+    void makeOn(SubjectRow row, LimitSet limits);
+  }
+
+  /** The row after one order, and by source and period how much of each bill fitted. */
+  record Result(SubjectRow row, Map<Bill, Long> fits) {}
+
+  private record Step(long timeMs, Action action) {}
+
+  private final LimitHistory history;
+  private final List<Step> changes = new ArrayList<>();
+  private final List<Step> refunds = new ArrayList<>();
+  final List<Bill> bills = new ArrayList<>();
+
+  /** Whether a hold can have kept other work from fitting until it ended. */
+  boolean hadHolds;
+
+  SubjectReplay(LimitHistory history) {
+    this.history = history;
+  }
+
+  void addOverride(long timeMs, Action action) {
+    changes.add(new Step(timeMs, action));
+  }
+
+  void addRefund(long timeMs, MergedBudget budget, Refunded refunded) {
+    refunds.add(
+        new Step(
+            timeMs,
+            (row, limits) -> {
+              Destination in = destinationOf(budget, limits);
+              row.count(in.limit(), in.period(), refunded);
+            }));
+  }
+
+  /**
+   * @param shiftMs how much later than its line all work is taken to be
+   * @param holdsLast whether each hold ends as late as it can, or else before the next change
+   */
+  Result run(SubjectRow imaged, long shiftMs, boolean holdsLast) {
+    ByteWriter copy = new ByteWriter();
+    imaged.write(copy);
+    var result = new Result(SubjectRow.read(new ByteReader(copy.toArray())), new HashMap<>());
+    NavigableSet<Long> changesMs =
+        new TreeSet<>(history.timesOfChanges(Long.MIN_VALUE, Answer.NEVER));
+    changes.forEach(change -> changesMs.add(change.timeMs));
+    List<Step> steps = new ArrayList<>(changes);
+    List<Step> doubtful = new ArrayList<>();
+    for (Bill bill : bills) {
+      Limit limit = history.latest().limit(bill.budget.limit);
+      long timeMs = limit.wasLiveAt(bill.timeMs + shiftMs) ? bill.timeMs + shiftMs : bill.timeMs;
+      boolean mayWait =
+          limit.spec().keepsWork()
+              && (bill.endsByMs > bill.timeMs
+                  || (holdsLast && hadHolds && !LimitKind.ofOneCounter(limit.spec()).isSoft()));
+      long atOnce = mayWait ? bill.fitted : bill.amount;
+      steps.add(
+          new Step(
+              timeMs, (_, limits) -> count(result, bill, atOnce, bill.fitted, timeMs, limits)));
+      if (atOnce < bill.amount) {
+        // It must not take the room of later work that is known to have fitted.
+        long lastMs =
+            bill.endsByMs > bill.timeMs ? bill.endsByMs : bill.timeMs + Work.LONGEST_HOLD_MS;
+        long endMs =
+            Math.clamp(
+                holdsLast ? lastMs : requireNonNullElse(changesMs.higher(timeMs), lastMs) - 1,
+                timeMs,
+                Math.max(timeMs, lastMs));
+        doubtful.add(
+            new Step(
+                endMs, (_, limits) -> count(result, bill, bill.amount - atOnce, 0, endMs, limits)));
+      }
+    }
+    steps.addAll(doubtful);
+    steps.addAll(refunds);
+    steps.sort(Comparator.comparingLong(Step::timeMs));
+    for (Step step : steps) {
+      LimitSet limits = history.setAt(step.timeMs);
+      limits = result.row.isReadableBy(limits) ? limits : history.latest();
+      result.row.repay(limits, Undecided.NOTHING);
+      step.action.makeOn(result.row, limits);
+      result.row.repay(
+          result.row.isReadableBy(limits) ? limits : history.latest(), Undecided.NOTHING);
+    }
+    result.row.repay(history.latest(), Undecided.NOTHING);
+    return result;
+  }
+
+  private void count(
+      Result result, Bill bill, long amount, long fitted, long endedAtMs, LimitSet limits) {
+    Destination in = destinationOf(bill.budget, limits);
+    long room = result.row.room(in.limit(), in.period().endMs(), bill.timeMs);
+    boolean isSoft =
+        LimitKind.ofOneCounter(history.latest().limit(bill.budget.limit).spec()).isSoft();
+    result.fits.merge(bill, isSoft ? amount : Math.clamp(room, fitted, amount), Long::sum);
+    result.row.count(in.limit(), in.period(), Use.RECORD, 0, amount, fitted, bill.timeMs);
+    result.row.repayAsOf(in.limit(), in.period(), amount - fitted, endedAtMs);
+  }
+
+  /** A line's time may be a little before its limit's PUT. */
+  Destination destinationOf(MergedBudget budget, LimitSet limits) {
+    LimitSet knowing = budget.limit < limits.limits().size() ? limits : history.latest();
+    return Destination.of(knowing, knowing.limit(budget.limit), budget.period);
+  }
+
+  /** As that period reads in the end, with all that goes on in it. */
+  LimitUsage usage(Result result, MergedBudget budget, long timeMs) {
+    Destination in = destinationOf(budget, history.latest());
+    return result.row.usage(in.limit(), in.period(), timeMs, Undecided.NOTHING);
+  }
+}

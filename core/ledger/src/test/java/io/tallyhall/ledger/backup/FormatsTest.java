@@ -1,0 +1,80 @@
+package io.tallyhall.ledger.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.budget.AccountCodec;
+import io.tallyhall.ledger.limits.Period;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A backup of cluster format 6, whose limit then gets a grant, 700 of work and a cut to 100. */
+class FormatsTest {
+  private static final Position HOME = Position.home("w");
+  private static final LimitSpec DAILY = LimitSpec.of("t", PeriodKind.DAY);
+
+  private MergeReport report = new MergeReport();
+
+  @ParameterizedTest
+  @CsvSource({"6, 1500, 700", "7, 1500, 1200", "7, 3500, 1200", "7, 4500, 700"})
+  void eachCallFollowsTheRulesOfItsTime(int format, long sinceMs, long limit) {
+    assertThat(limitAfter(100, List.of(new LoggedChange.OfFormat(format, sinceMs))))
+        .isEqualTo(limit);
+    assertThat(report.undetermined()).isEmpty();
+  }
+
+  @Test
+  void withoutAFormatLineOnlyABillThatAnUpgradeWouldChangeIsNamed() {
+    assertThat(limitAfter(100, List.of())).isEqualTo(700);
+    assertThat(report.undetermined())
+        .extracting(MergeReport.Undetermined::missing)
+        .containsExactly(Formats.LACKING);
+
+    assertThat(limitAfter(900, List.of())).isEqualTo(1_400);
+    assertThat(report.undetermined()).isEmpty();
+  }
+
+  private long limitAfter(long cutTo, List<LoggedChange> formats) {
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    image.beginEntry(6, 1_000);
+    image.apply(new Command.Change(HOME, put(1_000), new Period(0, 86_400_000), false));
+    List<byte[]> pieces = new ArrayList<>();
+    image.freeze().encode(pieces::add);
+    List<LoggedChange> log = new ArrayList<>(formats);
+    log.add(new ChangeLine("grant", new Request.Grant("w", "t", "top-up", 500), 2_000, 0, 0L));
+    log.add(new ChangeLine("cut", put(cutTo), 4_000, 3, null));
+    var work =
+        new WorkLog(
+            List.of(new WorkLine("", "w", "k", Amounts.of("t", 700), 3_000, Op.CHARGE)),
+            key -> "record of " + key);
+    var merger =
+        new ImageMerger(
+            new MergeInput(work, log, List.of(), 0, 5_000, (_, _, _) -> null, 0, List.of(), 0));
+    var account =
+        (RestoreItem.OfAccountPiece)
+            merger.add(Bounds.ALL, pieces, Bounds.ALL).stream()
+                .filter(RestoreItem.OfAccountPiece.class::isInstance)
+                .findFirst()
+                .orElseThrow();
+    report = merger.report();
+    ByteReader in = new ByteReader(account.bytes());
+    return AccountCodec.read(() -> in, 5_000).peek(0, 5_000).pool().cap();
+  }
+
+  private static Request.PutLimit put(long size) {
+    return new Request.PutLimit("w", "t", DAILY, size, null, 0);
+  }
+}
