@@ -10,6 +10,6 @@
 
 **Cost.** A workspace whose only call before its first PUT was denied is now named, where the earlier fix restored it. The test of that case was changed to say so. A mark that no gap can imitate would restore both.
 
-**Tests.** `RestoreSignUpsTest.aSecondVersionAloneMayFollowADeniedCallOrAnUnloggedPut`.
+**Tests.** `RestoreSignUpsTest`.
 
-**The fix is incomplete.** Another model found that a logged charge between the two PUTs brings the silent fault back. It also found that a denied sign-up followed by a top-up now stops a whole restore. No rule over these logs can mend both, so the default plan needs a mark that a gap in versions cannot imitate.
+**The fix was incomplete.** Another model found that a logged charge between the two PUTs brings the silent fault back. It also found that a denied sign-up followed by a top-up now stops a whole restore. No rule over these logs can mend both, so the default plan needed [a mark that a gap in versions cannot imitate](restore-still-invents-default-plan.md).

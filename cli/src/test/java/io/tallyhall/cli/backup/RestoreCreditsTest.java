@@ -196,6 +196,8 @@ class RestoreCreditsTest extends LoggedCluster {
     work.add(new WorkLine("release", "acme", "job", tokens(600), heldAtMs, Op.RELEASE));
 
     assertThat(bills(source, rig.nowMs())).containsExactly(List.of(100L, 100L, 300L));
+    assertThat(bills(restore(billing(work).withChanges(log).guessing()), rig.nowMs()))
+        .isEqualTo(bills(source, rig.nowMs()));
     assertUndetermined(billing(work).withChanges(log), "how much had been used at take back");
   }
 

@@ -114,7 +114,10 @@ final class Events {
     }
     Event event = add(Event.Kind.RAISES, change, ledger -> ledger.grant(grant));
     event.confinedTo(budget.period.isEndless() ? 0 : budget.period.startMs(), untilMs - 1);
-    if (live == null || live.id() != budget.limit || event.atMs != change.atMs()) {
+    if (change.defined()
+        || live == null
+        || live.id() != budget.limit
+        || event.atMs != change.atMs()) {
       long liveMs = budgets.nearestLiveMs(budget, event.atMs);
       // It must follow the PUT of that instant.
       event.confinedTo(

@@ -7,13 +7,19 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.PlanCommand;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AccountCodec;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,15 +53,34 @@ class FormatsTest {
     assertThat(report.undetermined()).isEmpty();
   }
 
+  @Test
+  void aNewCustomerWithALimitOfItsOwnWentWithoutTheDefaultPlan() {
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    image.beginEntry(6, 1_000);
+    image.apply(
+        new PlanCommand.Asked(
+            PlanChange.put(Plan.of("free", new PlanLimit("free", DAILY, 5)), true, 0)));
+
+    Account account = merge(image, List.of(new ChangeLine("first", put(1_000), 2_000, 1, null)));
+
+    assertThat(account.limitSet().live()).extracting(Limit::name).containsExactly("t");
+    assertThat(report.undetermined()).isEmpty();
+  }
+
   private long limitAfter(long cutTo, List<LoggedChange> formats) {
     Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     image.beginEntry(6, 1_000);
     image.apply(new Command.Change(HOME, put(1_000), new Period(0, 86_400_000), false));
-    List<byte[]> pieces = new ArrayList<>();
-    image.freeze().encode(pieces::add);
+
     List<LoggedChange> log = new ArrayList<>(formats);
     log.add(new ChangeLine("grant", new Request.Grant("w", "t", "top-up", 500), 2_000, 0, 0L));
     log.add(new ChangeLine("cut", put(cutTo), 4_000, 3, null));
+    return merge(image, log).peek(0, 5_000).pool().cap();
+  }
+
+  private Account merge(Ledger image, List<LoggedChange> log) {
+    List<byte[]> pieces = new ArrayList<>();
+    image.freeze().encode(pieces::add);
     var work =
         new WorkLog(
             List.of(new WorkLine("", "w", "k", Amounts.of("t", 700), 3_000, Op.CHARGE)),
@@ -71,7 +96,7 @@ class FormatsTest {
                 .orElseThrow();
     report = merger.report();
     ByteReader in = new ByteReader(account.bytes());
-    return AccountCodec.read(() -> in, 5_000).peek(0, 5_000).pool().cap();
+    return AccountCodec.read(() -> in, 5_000);
   }
 
   private static Request.PutLimit put(long size) {

@@ -1,0 +1,27 @@
+# A restore that runs the ledger
+
+Restore had its own copy of the ledger's arithmetic, which missed parts of 0.6.0 and could not follow the wallets. It now makes logged calls again on a real `Ledger`.
+`CreditReplay`, `Takeovers`, `PeriodLimit`, `FallingCut`, `AlertReplay` and `CounterLog` are deleted.
+
+## The design
+
+1. `MergedAccount` makes one unsplit account as of home's last image. Where that image's wallet has counted other calls than the holders' images have, `Restatement` brings it into line.
+2. `Events` lists the later changes and refunds, each with the times that its line allows.
+3. A log does not say when a hold ended, nor what a committed one held. Each `Guess` fills that in one way, and a `Trial` runs it on a `SoleLedger`.
+4. A trial may contradict a logged answer or reading. `Schedule` then narrows the guess and runs it again, up to eight times.
+5. `LedgerReplay` keeps the trial that fits best, and names each period that an equally good one bills differently.
+
+Each call is made on one limit at a time, and never judged again. Sending whole requests would have been simpler, but a charge that is dated a little off would be denied, or meet other limits.
+The order of changes, the records of keys and the windows are still worked out beside the ledger.
+
+## What went wrong on the way
+
+- Dropping a guess that contradicts a reading hid real doubts, since a milder guess could still fit. Six of 38 seeds showed that with wallets. Hence the narrowing, and a guess that ends below the allowed work still names its period.
+- With wallets, a reading's `limit` no longer says what was held at a cut, because it includes unspent grants. So more periods are named: any hold before a cut that left a grant.
+- Only pooled work opened periods. A subject's period was then placed by the new cluster's zone rules, and read as empty. Simulation seed 12 found it.
+- A grant in the millisecond of its limit's PUT, or just before a replacement that only a holder had, met no limit.
+
+The guesses are extremes, and not all orders. An order between them can give a bill that neither does, which is then not named.
+
+## Measured
+
