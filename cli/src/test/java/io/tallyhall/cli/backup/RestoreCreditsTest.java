@@ -188,6 +188,20 @@ class RestoreCreditsTest extends LoggedCluster {
     rig.backUp(false);
     source.pause(60_000);
     spend(Op.RECORD, 400);
+    WorkLine it = work.removeLast();
+    work.add(
+        new WorkLine(
+            it.place(),
+            "acme",
+            it.key(),
+            it.amounts(),
+            it.timeMs(),
+            it.op(),
+            true,
+            tokens(300),
+            false,
+            it.party(),
+            it.labels()));
     source.pause(2_000);
     List<LoggedChange> log = new ArrayList<>(changes);
     log.add(takeBack());

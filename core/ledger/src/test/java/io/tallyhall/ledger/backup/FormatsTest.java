@@ -87,7 +87,17 @@ class FormatsTest {
             key -> "record of " + key);
     var merger =
         new ImageMerger(
-            new MergeInput(work, log, List.of(), 0, 5_000, (_, _, _) -> null, 0, List.of(), 0));
+            new MergeInput(
+                work,
+                log,
+                List.of(),
+                0,
+                5_000,
+                (_, _, _) -> new Period(0, 86_400_000),
+                0,
+                List.of(),
+                0));
+    merger.addPlans(Bounds.ALL, pieces);
     var account =
         (RestoreItem.OfAccountPiece)
             merger.add(Bounds.ALL, pieces, Bounds.ALL).stream()
