@@ -62,7 +62,7 @@ final class RandomCaller {
 
   /**
    * No log says whether a hold's commit came before such a cut, and so what its shortfall became,
-   * or whether a grant paid for it.
+   * or whether a grant or a shared size paid for it.
    */
   final Set<String> cutUnderHolds = new HashSet<>();
 
@@ -284,7 +284,7 @@ final class RandomCaller {
                 line.put("period_start", row.periodStartMs());
                 boolean hasAGrantLeft = row.limit() > Math.max(put.size(), row.used());
                 if ((row.held() > 0 && row.remaining() == 0)
-                    || (hasAGrantLeft && lastHoldMs >= row.periodStartMs())) {
+                    || ((hasAGrantLeft || softLimits) && lastHoldMs >= row.periodStartMs())) {
                   cutUnderHolds.add(row.name());
                 }
               });

@@ -10,6 +10,7 @@ import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.wallet.Restatement;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,7 +141,7 @@ final class MergedAccount {
   /** The wallet knows how many of a closed span's holds are open, but not which. */
   private List<Call> stillOpen(Restatement.Closed span, List<Call> calls, List<Call> done) {
     long sign = guess.holds().areBrief() ? -1 : 1;
-    Set<Work> open =
+    List<Work> likeliest =
         calls.stream()
             .map(Call::work)
             .distinct()
@@ -149,14 +150,40 @@ final class MergedAccount {
                 Comparator.comparing((Work it) -> it.kind() != Work.Kind.OPEN_HOLD)
                     .thenComparing(it -> guess.holds().areSmall() || !it.isImagedHold())
                     .thenComparingLong(it -> sign * it.timeMs()))
-            .limit(span.holds())
-            .collect(Collectors.toSet());
+            .toList();
+    Set<Work> open =
+        new HashSet<>(
+            guess.holds().areSmall()
+                ? likeliest.stream().limit(span.holds()).toList()
+                : nearestTo(span, likeliest));
     for (Call call : calls) {
       if (!open.contains(call.work())) {
         done.add(call.endingAtOnce());
       }
     }
     return calls.stream().filter(call -> open.contains(call.work())).toList();
+  }
+
+  /** As many as the span has open. Each other takes a place if that brings their sum nearer. */
+  private static List<Work> nearestTo(Restatement.Closed span, List<Work> likeliest) {
+    List<Work> open = new ArrayList<>(likeliest.stream().limit(span.holds()).toList());
+    long lacking = span.held() - open.stream().mapToLong(Work::size).sum();
+    for (Work other : likeliest.subList(open.size(), likeliest.size())) {
+      int place = -1;
+      long least = lacking;
+      for (int i = 0; i < open.size(); i++) {
+        long then = lacking + open.get(i).size() - other.size();
+        if (Math.abs(then) < Math.abs(least) && open.get(i).kind() != Work.Kind.OPEN_HOLD) {
+          place = i;
+          least = then;
+        }
+      }
+      if (place >= 0) {
+        open.set(place, other);
+        lacking = least;
+      }
+    }
+    return open;
   }
 
   /** Returns all the period's work. {@code room} is what the sure part of it leaves. */

@@ -150,7 +150,9 @@ final class Trial {
     Standing row = reading.budget().standingIn(ledger);
     long excess = row.limit() - reading.limit();
     if (mayHoldMore
-        && (event.predecessor != null ? excess > 0 : excess < 0 && event.kind == Event.Kind.CUTS)) {
+        && (event.predecessor != null
+            ? excess > 0
+            : excess < 0 && event.kind != Event.Kind.RAISES)) {
       schedule.noteMoreHeld(event, Math.abs(excess));
     } else if (excess != 0
         && (excess > 0) == (event.predecessor == null)
