@@ -57,7 +57,7 @@ public final class RoughLogs {
         case WorkspaceLine it -> note(it.request().workspace(), it.place(), it.timeMs());
         case LoggedChange.OfOverride it -> note(it.request().workspace(), it.place(), it.timeMs());
         case PlanLine it -> note(EVERY_WORKSPACE, it.place(), it.timeMs());
-        case LoggedChange.KnownPeriod _, LoggedChange.Revocation _ -> {}
+        case LoggedChange.KnownPeriod _, LoggedChange.Revocation _, LoggedChange.OfFormat _ -> {}
       }
     }
   }
