@@ -6,8 +6,8 @@
 
 **Cause.** The mark of the default plan was a first version of 2, which is also what a log without version 1 shows. [Two earlier fixes](restore-invents-default-plan.md) only weighed that doubt differently.
 
-**Fix.** After the default plan, a PUT's version is at least 1,000,001. A lower one rules the plan out. A first grant or DELETE counts as proof only if the plan has a limit of that name.
+**Fix.** After the default plan, the version of a PUT of a limit or of the workspace is at least 1,000,001. A lower one rules the plan out. A first grant or DELETE counts as proof only if the plan has a limit of that name.
 
-**Cost.** Those versions are large. In a log of 0.6.0 nothing shows a denied first call, so such a workspace is restored without the default plan, as 0.6.0 did. A gap in a workspace's own versions can still be taken for the default plan.
+**Cost.** Those versions are large. In a log of 0.6.0 nothing shows a denied first call, so such a workspace is restored without the default plan, as 0.6.0 did. There a gap can also still be taken for the plan.
 
 **Tests.** `RestoreSignUpsTest`, and `FormatsTest` for a backup of 0.6.0.

@@ -9,13 +9,16 @@ import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanView;
 import io.tallyhall.api.ReadPlans;
+import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.PlanLine;
+import io.tallyhall.ledger.backup.WorkspaceLine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +70,33 @@ class RestoreSignUpsTest extends LoggedCluster {
     assertThat(rig.restore(copy, logs().guessing()).undetermined())
         .anyMatch(it -> it.missing().contains("version 2 does not follow from 0"));
     assertSameBills(copy, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWorkspacesOwnVersionTellsThemApartToo(boolean denied) throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    if (denied) {
+      spend(Op.CHARGE, 101);
+    } else {
+      source.ask(itemising(false));
+    }
+    long version = ((WorkspaceView) source.ask(itemising(true))).version();
+    log.add(
+        new WorkspaceLine(
+            "itemise", itemising(true), rig.nowMs(), rig.nowMs(), version, 0, List.of()));
+    MemoryAccess copy = rig.newCluster(0);
+
+    rig.restore(copy, logs().guessing());
+
+    Request read = new ReadWorkspace("acme", false);
+    assertThat(copy.ask(read)).isEqualTo(source.ask(read));
+  }
+
+  private static WorkspaceChange itemising(boolean on) {
+    return new WorkspaceChange(
+        "acme", new WorkspaceChange.Put(WorkspaceEdit.NONE.itemising(on), null), ChangeTerms.of(0));
   }
 
   @Test

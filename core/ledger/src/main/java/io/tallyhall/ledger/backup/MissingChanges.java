@@ -242,7 +242,7 @@ final class MissingChanges {
     List<TimedChange> chain = new ArrayList<>();
     long version = budgets.homes().limits().versionOf(name);
 
-    long firstVersion = budgets.settings().latest().versionOfANewName();
+    long firstVersion = budgets.settings().latest().leastVersionOfAPut();
     TimedChange last = null;
     for (TimedChange size : sizes) {
       ChangeLine line = size.line();

@@ -159,7 +159,10 @@ final class WorkspaceReplay {
         action instanceof WorkspaceChange.Put put && put.edit().plan() != null
             ? plans.edition(put.edit().plan(), line.planVersion())
             : null;
-    if (line.version() > limitsAt(line.timeMs()).settings().version() + 1) {
+    boolean followsAGap = line.version() > limitsAt(line.timeMs()).settings().version() + 1;
+    if (followsAGap
+        && (budgets.formats().at(line.timeMs()) < 7
+            || line.version() >= WorkspaceSettings.FIRST_VERSION_AFTER_THE_DEFAULT)) {
       // A first call that billed nothing may have brought it.
       giveDefaultAt(line.sentAtMs() - clocks.errorMs(), false);
     }

@@ -97,7 +97,7 @@ public record WorkspaceSettings(
    * The call that brought the default plan may be in no log, so a restore learns of it from the
    * next PUT's answer.
    */
-  public long versionOfANewName() {
+  public long leastVersionOfAPut() {
     return beganOnTheDefault ? FIRST_VERSION_AFTER_THE_DEFAULT : 1;
   }
 
