@@ -129,11 +129,13 @@ final class CustomerView {
     for (Answer answer : cluster.ask(reads.toList())) {
       if (answer instanceof Answer.Usage usage) {
         for (LimitUsage it : usage.limits()) {
+          // A replaced limit's idle period keeps its size only if no call or read had opened it.
+          boolean isBlank = it.closed() && it.used() + it.overage() == 0;
           seen.put(
               "usage of " + whose + " on " + nameOf(it),
               "limit %d, used %d, overage %d, held %d, refunded %d, in window %d"
                   .formatted(
-                      it.limit(),
+                      isBlank ? 0 : it.limit(),
                       it.used(),
                       it.overage(),
                       it.held(),

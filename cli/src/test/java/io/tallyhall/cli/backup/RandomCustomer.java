@@ -35,7 +35,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,18 +111,11 @@ final class RandomCustomer {
     noteRaces();
     act();
     noteRaces();
-    beganUnlogged |= work.isEmpty() && changes.isEmpty() && !usage().isEmpty();
   }
 
   /** Earlier periods are empty, and no log says whether the workspace had them. */
   long loggedFromMs() {
-    long firstMs =
-        LongStream.concat(
-                work.stream().mapToLong(WorkLine::timeMs),
-                LoggedChange.only(LoggedChange.Timed.class, changes)
-                    .mapToLong(LoggedChange.Timed::timeMs))
-            .min()
-            .orElse(Answer.NEVER);
+    long firstMs = work.stream().mapToLong(WorkLine::timeMs).min().orElse(Answer.NEVER);
     return beganUnlogged ? firstMs : 0;
   }
 
@@ -284,7 +276,12 @@ final class RandomCustomer {
   }
 
   private void edit(WorkspaceEdit edit, @Nullable Long fromMs) {
-    dueMs.add(requireNonNullElse(fromMs, 0L));
+    long waitsUntilMs = requireNonNullElse(fromMs, 0L);
+    mayHaveRaced |=
+        fromMs != null
+            && dueMs.stream()
+                .anyMatch(ms -> Math.floorMod(ms - waitsUntilMs - 1, 60_000) < RACE_MS);
+    dueMs.add(waitsUntilMs);
     var put = new WorkspaceChange.Put(edit, fromMs);
     changeWorkspace(new WorkspaceChange(workspace, put, ChangeTerms.of(0)), edit.plan());
   }
@@ -344,6 +341,13 @@ final class RandomCustomer {
   private void changeLimit(String name, Request.OnWorkspace change) {
     long sentAtMs = nowMs();
     if (ask(change) instanceof Answer.Limit limit) {
+      // It would have changed nothing after the default plan, and so have had the same answer.
+      mayHaveRaced |=
+          limit.version() == 1
+              && PLANS
+                  .getFirst()
+                  .limits()
+                  .contains(new PlanLimit(name, limit.spec(), limit.size()));
       long timeMs = nowMs();
       Optional<LimitUsage> row = usage().stream().filter(it -> it.name().equals(name)).findAny();
       changes.add(
@@ -417,7 +421,8 @@ final class RandomCustomer {
     Answer answer = cluster.ask(request);
     Object call = request instanceof Decide it ? List.of(it.op(), it.key(), it.amounts()) : request;
     // Such a call may have brought the default plan, and has no line.
-    mayHaveRaced |= work.isEmpty() && answer instanceof Answer.Denied;
+    beganUnlogged |= work.isEmpty() && answer instanceof Answer.Denied;
+    mayHaveRaced |= beganUnlogged;
     note(place() + ": " + call + " -> " + answer);
     return answer;
   }

@@ -35,7 +35,7 @@ class RestoredCustomersTest {
   private final List<String> differences = new ArrayList<>();
 
   static IntStream seeds() {
-    return RandomRestores.seeds(IntStream.of(25, 26, 28, 45, 53));
+    return RandomRestores.seeds(IntStream.of(25, 26, 28, 45, 53, 1_019, 1_175));
   }
 
   @AfterAll

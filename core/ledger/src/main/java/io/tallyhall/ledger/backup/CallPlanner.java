@@ -81,8 +81,16 @@ final class CallPlanner {
       while (!coming.isEmpty() && Turn.ofWork(coming.element().timeMs()).isBefore(each.turn())) {
         planner.begin(coming.remove());
       }
-      planner.meet(
-          requireNonNull(each.event().reading), each.turn(), schedule.mostHeldAt(each.event()));
+      Event event = each.event();
+      long mostHeld = schedule.mostHeldAt(event);
+      if (budget.equals(event.predecessor)) {
+        planner.holdAtMost(mostHeld, each.turn());
+      } else {
+        planner.meet(
+            requireNonNull(event.reading),
+            each.turn(),
+            event.predecessor == null ? mostHeld : Rules.MAX_AMOUNT);
+      }
     }
     coming.forEach(planner::begin);
     for (Rest rest : planner.open) {

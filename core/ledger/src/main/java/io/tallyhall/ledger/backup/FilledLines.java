@@ -44,7 +44,7 @@ final class FilledLines {
           line.version() > 0
               ? line.version() > imaged.versionOf(line.name())
               : line.timeMs() > imageMs;
-      if (line.request() instanceof Request.PutLimit logged && !logged.omitted().isEmpty()) {
+      if (line.request() instanceof Request.PutLimit logged) {
         Limit live = since.latest().live(line.name());
         // An undated line does not say that it replaced a limit, but its period may show it.
         boolean isAnother =
@@ -114,14 +114,14 @@ final class FilledLines {
     return log.stream().map(each -> each instanceof ChangeLine line ? filled(line) : each).toList();
   }
 
-  /** Notes each PUT that brought a deleted limit back on another calendar. */
-  void addTo(Events events) {
+  /** Notes each PUT that went on from a deleted limit. */
+  void addTo(Events events, Formats formats) {
     LoggedChange.only(ChangeLine.class, log)
         .forEach(
             line -> {
               Put put = puts.get(Id.of(line));
               Limit old = put == null ? null : put.filled.predecessor();
-              if (old != null) {
+              if (old != null && formats.at(line.isDated() ? line.timeMs() : Answer.NEVER) >= 7) {
                 events.notePredecessor(filled(line), old.spec());
               }
             });

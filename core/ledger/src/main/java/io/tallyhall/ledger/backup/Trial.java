@@ -87,6 +87,10 @@ final class Trial {
       Event.Reading reading = each.event().reading;
       if (reading != null && reading.budget().period.contains(each.turn().timeMs())) {
         readings.computeIfAbsent(reading.budget(), _ -> new ArrayList<>()).add(each);
+        MergedBudget predecessor = each.event().predecessor;
+        if (predecessor != null) {
+          readings.computeIfAbsent(predecessor, _ -> new ArrayList<>()).add(each);
+        }
       }
     }
     for (MergedBudget budget : budgets.periods().all()) {
@@ -140,26 +144,22 @@ final class Trial {
             : null;
     event.action.makeOn(ledger);
     ledger.advanceTo(timeMs);
-    check(event, reading, unlogged < room);
+    check(event, reading, before.held(), unlogged < room);
     if (hold != null) {
       ledger.commit(hold, 0);
     }
   }
 
-  private void check(Event event, Event.Reading reading, boolean mayHoldMore) {
+  private void check(Event event, Event.Reading reading, long held, boolean mayHoldMore) {
     Standing row = reading.budget().standingIn(ledger);
-    long excess = row.limit() - reading.limit();
-    if (mayHoldMore
-        && (event.predecessor != null
-            ? excess > 0
-            : excess < 0 && event.kind != Event.Kind.RAISES)) {
-      schedule.noteMoreHeld(event, Math.abs(excess));
-    } else if (excess != 0
-        && (excess > 0) == (event.predecessor == null)
-        && schedule.moreHeldAt(event) > 0) {
-      schedule.noteMoreHeld(event, -Math.min(Math.abs(excess), schedule.moreHeldAt(event)));
-    } else if (excess > 0 && row.held() > 0) {
-      schedule.noteMostHeld(event, Math.max(0, row.held() - excess));
+    // Holds raise their own period's limit, and lower their successor's.
+    long excess = (row.limit() - reading.limit()) * (event.predecessor == null ? 1 : -1);
+    if (excess < 0 && mayHoldMore && event.kind != Event.Kind.RAISES) {
+      schedule.noteMoreHeld(event, -excess);
+    } else if (excess > 0 && schedule.moreHeldAt(event) > 0) {
+      schedule.noteMoreHeld(event, -Math.min(excess, schedule.moreHeldAt(event)));
+    } else if (excess > 0 && held > 0) {
+      schedule.noteMostHeld(event, Math.max(0, held - excess));
     }
     boolean cameTooEarly =
         row.used() < requireNonNullElse(reading.used(), 0L)

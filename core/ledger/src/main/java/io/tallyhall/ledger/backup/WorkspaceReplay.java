@@ -115,7 +115,7 @@ final class WorkspaceReplay {
       // The PUTs after the last change of the workspace have met it too.
       limitsAt(input.timeMs());
     }
-    filled.addTo(budgets.events());
+    filled.addTo(budgets.events(), budgets.formats());
     return Stream.concat(filled.log().stream(), made.stream()).toList();
   }
 
