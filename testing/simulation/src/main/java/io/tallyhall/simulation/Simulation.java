@@ -4,6 +4,7 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.simulation.customers.Customers;
+import io.tallyhall.simulation.customers.SleepingCustomers;
 import io.tallyhall.simulation.faults.Fault;
 import io.tallyhall.simulation.faults.FullUntilExpiry;
 import io.tallyhall.simulation.faults.LastingFault;
@@ -49,6 +50,7 @@ final class Simulation {
   private static final int MOST_LANES = 3;
   private static final double OTHER_CORES_CHANCE = 0.2;
   private static final int OUTAGE_KEYS = 40;
+  private static final double SLEEPERS_CHANCE = 0.2;
   private static final int PROBES_PER_WORKSPACE = 6;
 
   private final World world;
@@ -172,6 +174,9 @@ final class Simulation {
     complete("asking for every key after a restart", workload::askForEveryKey);
     if (random.chance(0.25)) {
       letHoldsExpireInAFreeze();
+    }
+    if (random.chance(SLEEPERS_CHANCE)) {
+      letEventsComeDueInAnOutage();
     }
     if (backups.endsInSalvage()) {
       loseAMajorityUnderLoad();
@@ -329,6 +334,23 @@ final class Simulation {
     progress.demand("holding the rest", workload::isIdle);
     cluster.skipTime((LAST_HOLDS_MS + random.between(1_500, 5_000)) * MILLI);
     complete("spending what expired holds had", spend);
+  }
+
+  private void letEventsComeDueInAnOutage() {
+    world.reached("events due in an outage");
+    var sleepers = new SleepingCustomers(world, cluster);
+    var theirProgress = new ProgressWatch(world, cluster, nemesis, sleepers.callers::describe);
+    Consumer<String> await = step -> theirProgress.demand(step, sleepers.callers::isIdle);
+    sleepers.prepare(await).forEach(nemesis::splitInTwo);
+    world.runFor(random.between(0, SECOND));
+    cluster.skipTime(sleepers.fallAsleep(await));
+    long startMs = world.epochMillis();
+    nemesis.restartEverything();
+    nemesis.start((int) random.scaleBetween(1, 10), 3 * SECOND);
+    world.runFor(3 * SECOND);
+    healAndAudit(startMs);
+    sleepers.audit(await);
+    progress.demand("restoring every replica after the sleepers", cluster::isWhole);
   }
 
   private void complete(String step, Runnable calls) {

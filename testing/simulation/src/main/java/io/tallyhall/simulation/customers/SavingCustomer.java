@@ -14,7 +14,11 @@ import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,7 @@ final class SavingCustomer {
   private static final String METER = PriceList.METER;
   private static final long MINUTE_MS = 60_000;
   private static final long TTL_MS = 600_000;
+  private static final long CLOCK_ERROR_MS = 1_000;
 
   /** An amount that was asked for or held between two of the world's stamps. */
   private record Flow(long start, long end, long amount, long decidedAtMs) {
@@ -32,6 +37,9 @@ final class SavingCustomer {
       return periodStartMs <= decidedAtMs && decidedAtMs < periodStartMs + MINUTE_MS;
     }
   }
+
+  /** A hold whose release took effect between these instants. */
+  private record Release(Flow hold, long earliestMs, long latestMs) {}
 
   final String name;
   private final World world;
@@ -42,6 +50,7 @@ final class SavingCustomer {
   private final List<Flow> charged = new ArrayList<>();
   private final List<Flow> held = new ArrayList<>();
   private final List<Flow> denied = new ArrayList<>();
+  private final List<Release> releases = new ArrayList<>();
   private long firstPeriodMs;
   private int openHolds;
   private int keys;
@@ -85,15 +94,58 @@ final class SavingCustomer {
   void check() {
     callers.ask(
         new Request.ReadUsage(name, null),
-        answer -> checkThrough(((Answer.Usage) answer).limits().getFirst()));
+        answer -> checkThrough(((Answer.Usage) answer).limits().getFirst(), List.of()));
   }
 
-  private void checkThrough(LimitUsage current) {
+  /** Passes if it does with any periods in which the further releases may have taken effect. */
+  private void checkThrough(LimitUsage current, List<Long> releasedIn) {
+    if (releasedIn.size() == releases.size()) {
+      checkGiven(current, releasedIn);
+      return;
+    }
+    Release release = releases.get(releasedIn.size());
+    // Until the end of the next period, it makes no difference when a hold is released.
+    long soonestMs = periodOf(release.hold.decidedAtMs) + MINUTE_MS;
+    long latestMs = Math.max(soonestMs, periodOf(release.latestMs));
+    for (long inMs = Math.max(soonestMs, periodOf(release.earliestMs)); ; inMs += MINUTE_MS) {
+      try {
+        checkThrough(current, Stream.concat(releasedIn.stream(), Stream.of(inMs)).toList());
+        return;
+      } catch (Violation violation) {
+        if (inMs >= latestMs) {
+          throw violation;
+        }
+      }
+    }
+  }
+
+  private long periodOf(long timeMs) {
+    return timeMs - Math.floorMod(timeMs - firstPeriodMs, MINUTE_MS);
+  }
+
+  /**
+   * What a hold keeps in its period rolls over when it is released, unless the cap has ended that.
+   */
+  private void checkGiven(LimitUsage current, List<Long> releasedIn) {
+    Map<Long, Long> keptByPeriod = new TreeMap<>();
     long limit = size;
     for (long startMs = firstPeriodMs; startMs < current.periodStartMs(); startMs += MINUTE_MS) {
-      limit = size + Math.min(upTo, roomLeft(startMs, limit));
+      checkAnswers(startMs, limit);
+      keptByPeriod.put(startMs, limit);
+      long balance = 0;
+      for (long fromMs : List.copyOf(keptByPeriod.keySet()).reversed()) {
+        long kept = chargedIn(fromMs) + heldBeyond(fromMs, startMs + MINUTE_MS, releasedIn);
+        long freed = keptByPeriod.getOrDefault(fromMs, kept) - kept;
+        keptByPeriod.put(fromMs, kept);
+        if (balance + freed > upTo && kept < size) {
+          keptByPeriod.remove(fromMs);
+        }
+        balance = Math.min(upTo, balance + freed);
+      }
+      limit = size + balance;
     }
-    roomLeft(current.periodStartMs(), limit);
+
+    checkAnswers(current.periodStartMs(), limit);
     require(
         current.limit() == limit,
         "its limit must be %d, but it reads %s".formatted(limit, current));
@@ -102,10 +154,20 @@ final class SavingCustomer {
     }
   }
 
-  /** Judges that period's answers on the way. */
-  private long roomLeft(long startMs, long limit) {
-    long room =
-        limit - charged.stream().filter(it -> it.isIn(startMs)).mapToLong(Flow::amount).sum();
+  private long heldBeyond(long admittedInMs, long periodMs, List<Long> releasedIn) {
+    return IntStream.range(0, releases.size())
+        .filter(i -> releases.get(i).hold.isIn(admittedInMs) && releasedIn.get(i) > periodMs)
+        .mapToLong(i -> releases.get(i).hold.amount)
+        .sum();
+  }
+
+  private long chargedIn(long startMs) {
+    return charged.stream().filter(it -> it.isIn(startMs)).mapToLong(Flow::amount).sum();
+  }
+
+  private void checkAnswers(long startMs, long limit) {
+    long room = limit - chargedIn(startMs);
+
     require(room >= 0, "%d more than %d were allowed from %d".formatted(-room, limit, startMs));
     for (Flow denial : denied) {
       long beside =
@@ -117,7 +179,6 @@ final class SavingCustomer {
           !denial.isIn(startMs) || denial.amount + beside > room,
           "%s was denied with %d of %d left, and %d held".formatted(denial, room, limit, beside));
     }
-    return room;
   }
 
   /** A read of a period before the limit's first has no row. */
@@ -133,10 +194,13 @@ final class SavingCustomer {
   }
 
   private void release(String key, Flow hold) {
+    long sentMs = world.epochMillis();
     callers.askUndated(
         Request.Decide.release(name, key),
         _ -> {
           held.add(new Flow(hold.start, world.stamp(), hold.amount, hold.decidedAtMs));
+          releases.add(
+              new Release(hold, sentMs - CLOCK_ERROR_MS, world.epochMillis() + CLOCK_ERROR_MS));
           openHolds--;
         });
   }
