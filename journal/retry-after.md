@@ -26,6 +26,8 @@ A lifetime limit promised room in a day. A replay counted down by the serving ma
 after the reset only if the next period's limit is large enough. The header gives the first moment at which all have room, and is absent if there is none.
 Holds are listed only when they decide the answer, 1,000 at most.
 
+Since 0.7.0, [home works out the later room](bugs/retry-after-ignores-credit-and-plans.md), and [both levels are read](bugs/retry-after-ignores-other-level.md).
+
 A hold may be committed, and others may spend, so the header is a forecast. It assumes that holds expire, since that errs towards one try in vain.
 
 ## The limit that is named

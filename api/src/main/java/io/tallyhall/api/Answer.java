@@ -260,6 +260,12 @@ public sealed interface Answer {
   /** A grant that was given no expiry has the end of its period. */
   record Balance(String key, long amount, long expiresAtMs, long left) {}
 
+  /**
+   * The present usage, and how credit, rollover and a waiting change will alter its room if nothing
+   * more is spent.
+   */
+  record Outlook(List<LimitUsage> limits, List<RoomAhead> ahead) implements Ok {}
+
   record Balances(List<Balance> grants) implements Ok {}
 
   /** The result of a read or of a limit change. */

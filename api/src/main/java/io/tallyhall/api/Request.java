@@ -413,8 +413,25 @@ public sealed interface Request {
    * @param ended if given, selects the periods in place of {@code atMs}
    */
   record ReadUsage(
-      String workspace, @Nullable Long atMs, boolean includeDeleted, @Nullable UsageWindow ended)
+      String workspace,
+      @Nullable Long atMs,
+      boolean includeDeleted,
+      @Nullable UsageWindow ended,
+      boolean looksAhead)
       implements OnWorkspace {
+    /** Answered by {@link Answer.Outlook}. */
+    public static ReadUsage lookingAhead(String workspace) {
+      return new ReadUsage(workspace, null, false, null, true);
+    }
+
+    public ReadUsage(
+        String workspace,
+        @Nullable Long atMs,
+        boolean includeDeleted,
+        @Nullable UsageWindow ended) {
+      this(workspace, atMs, includeDeleted, ended, false);
+    }
+
     public ReadUsage(String workspace, @Nullable Long atMs) {
       this(workspace, atMs, false);
     }

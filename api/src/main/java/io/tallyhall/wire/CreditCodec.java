@@ -1,21 +1,25 @@
 package io.tallyhall.wire;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.RoomAhead;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** Grants that outlast their period, and taking any grant back. */
+/** Grants that outlast their period, the room that they will give, and taking any grant back. */
 final class CreditCodec implements FeatureCodec {
   // The tags of requests.
   private static final int GRANT_CREDIT = 43;
   private static final int LIST_GRANTS = 44;
   private static final int TAKE_BACK = 45;
+  private static final int READ_OUTLOOK = 72;
 
   // The tags of answers.
   private static final int BALANCES = 32;
   private static final int TAKEN_BACK = 33;
+  private static final int OUTLOOK = 72;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
@@ -28,6 +32,8 @@ final class CreditCodec implements FeatureCodec {
           .varint(r.expiresAtMs());
     } else if (request instanceof Request.ListGrants r) {
       out.u8(LIST_GRANTS).string(r.workspace()).string(r.name());
+    } else if (request instanceof Request.ReadUsage r && r.looksAhead()) {
+      out.u8(READ_OUTLOOK).string(r.workspace());
     } else if (request instanceof Request.TakeBack r) {
       out.u8(TAKE_BACK).string(r.workspace()).string(r.name()).string(r.key());
     } else {
@@ -43,6 +49,7 @@ final class CreditCodec implements FeatureCodec {
           new Request.Grant(
               Fields.readText(in), in.string(), Fields.readText(in), in.varint(), in.varint());
       case LIST_GRANTS -> new Request.ListGrants(Fields.readText(in), in.string());
+      case READ_OUTLOOK -> Request.ReadUsage.lookingAhead(Fields.readText(in));
       case TAKE_BACK -> new Request.TakeBack(Fields.readText(in), in.string(), Fields.readText(in));
       default -> null;
     };
@@ -59,6 +66,13 @@ final class CreditCodec implements FeatureCodec {
                       .varint(it.amount())
                       .varint(it.expiresAtMs())
                       .varint(it.left()));
+    } else if (answer instanceof Answer.Outlook a) {
+      out.u8(OUTLOOK)
+          .list(a.limits(), (row, to) -> row.write(LimitUsage.Form.WHOLE, to))
+          .list(
+              a.ahead(),
+              (it, to) ->
+                  to.string(it.name()).string(it.meter()).varint(it.fromMs()).varint(it.room()));
     } else if (answer instanceof Answer.TakenBack a) {
       out.u8(TAKEN_BACK).varint(a.amount()).bool(a.replayed());
     } else {
@@ -76,6 +90,12 @@ final class CreditCodec implements FeatureCodec {
                   from ->
                       new Answer.Balance(
                           from.string(), from.varint(), from.varint(), from.varint())));
+      case OUTLOOK ->
+          new Answer.Outlook(
+              in.list(from -> LimitUsage.read(LimitUsage.Form.WHOLE, from)),
+              in.list(
+                  from ->
+                      new RoomAhead(from.string(), from.string(), from.varint(), from.varint())));
       case TAKEN_BACK -> new Answer.TakenBack(in.varint(), in.bool());
       default -> null;
     };

@@ -44,7 +44,7 @@ final class LimitCodec implements FeatureCodec {
 
   @Override
   public boolean write(Request request, ByteWriter out) {
-    if (request instanceof Request.ReadUsage r) {
+    if (request instanceof Request.ReadUsage r && !r.looksAhead()) {
       boolean byKind = r.ended() != null && !r.ended().kinds().isEmpty();
       out.u8(byKind ? READ_USAGE_BY_KIND : READ_USAGE).string(r.workspace());
       out.optional(r.atMs(), Fields::writeNumber);

@@ -33,6 +33,7 @@ import io.tallyhall.api.ReadPlans;
 import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.RoomAhead;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.SetOverride;
@@ -139,6 +140,7 @@ class FramesTest {
           Request.Decide.refund("w", "k", AMOUNTS),
           new Request.Grant("w", "monthly", "k", 4, Answer.NEVER),
           new Request.ListGrants("w", "monthly"),
+          Request.ReadUsage.lookingAhead("w"),
           new Request.PutLimit(
               "w",
               "rate",
@@ -216,6 +218,9 @@ class FramesTest {
               List.of(
                   new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7, 8, 9, null, false))),
           new Answer.Balances(List.of(new Answer.Balance("k", 4, 5, 3))),
+          new Answer.Outlook(
+              List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7)),
+              List.of(new RoomAhead("a", "b", 6, 9))),
           new Answer.Usage(
               List.of(
                   new LimitUsage(

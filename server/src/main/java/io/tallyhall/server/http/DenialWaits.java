@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.RoomAhead;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,16 +55,35 @@ final class DenialWaits {
       ask.accept(request, answer::complete);
       return answer;
     }
+
+    /** A node of release 0.6.0 knows only the present usage. */
+    CompletableFuture<@Nullable Answer> readOutlook(String workspace) {
+      return read(Request.ReadUsage.lookingAhead(workspace))
+          .<@Nullable Answer>thenCompose(
+              answer ->
+                  answer != null && answer.status() == Status.INVALID
+                      ? read(new Request.ReadUsage(workspace, null))
+                      : CompletableFuture.<@Nullable Answer>completedFuture(answer));
+    }
   }
 
   /** Each is null if it was not read in time. */
-  private record Reading(@Nullable Answer usage, @Nullable List<Answer.OpenHold> holds) {}
+  private record Reading(@Nullable Answer usage, @Nullable List<Answer.OpenHold> holds) {
+    static final Reading NONE = new Reading(null, null);
+
+    Answer.@Nullable Outlook outlook() {
+      return switch (usage) {
+        case Answer.Outlook outlook -> outlook;
+        case Answer.Usage present -> new Answer.Outlook(present.limits(), List.of());
+        case null, default -> null;
+      };
+    }
+  }
 
   /** A workspace, subject or member that was denied in this second or the last. */
   private static final class Denials {
     int count;
     boolean storm;
-    boolean ofParty;
     long clusterAheadMs;
     long readAtMs;
     long holdsReadAtMs;
@@ -83,14 +106,27 @@ final class DenialWaits {
     if (denied.suspended()) {
       return completedFuture(OptionalLong.empty());
     }
-    boolean ofParty = denied.subject() != null || denied.member() != null;
-    Denials denials =
-        count(ofParty ? request.workspace() + "\n" + request.party() : request.workspace());
-    denials.ofParty = ofParty;
+    Denials ofWorkspace = count(request.workspace());
+    Denials ofParty =
+        request.party().isNone() ? null : count(request.workspace() + "\n" + request.party());
+    boolean partyDenied = denied.subject() != null || denied.member() != null;
+    LongFunction<CompletableFuture<OptionalLong>> from =
+        nowMs -> {
+          ofWorkspace.clusterAheadMs = nowMs - localMs();
+          return fresh(ofWorkspace, () -> readWorkspace(request, ofWorkspace, reader))
+              .thenCombine(
+                  ofParty == null
+                      ? completedFuture(Reading.NONE)
+                      : fresh(ofParty, () -> readParty(request, reader)),
+                  (whole, own) ->
+                      partyDenied
+                          ? waitFor(request, own, whole, nowMs)
+                          : waitFor(request, whole, own, nowMs));
+        };
     if (!denied.replayed()) {
-      return from(denied.decidedAtMs(), denials, request, reader);
-    } else if (denials.storm && denials.reading != null) {
-      return from(localMs() + denials.clusterAheadMs, denials, request, reader);
+      return from.apply(denied.decidedAtMs());
+    } else if (ofWorkspace.storm && ofWorkspace.reading != null) {
+      return from.apply(localMs() + ofWorkspace.clusterAheadMs);
     }
     // A check tells the cluster's time, which this machine's clock may not.
     return reader
@@ -98,7 +134,7 @@ final class DenialWaits {
         .thenCompose(
             checked ->
                 checked instanceof Answer.Denied still
-                    ? from(still.decidedAtMs(), denials, request, reader)
+                    ? from.apply(still.decidedAtMs())
                     : completedFuture(withoutFigures(checked)));
   }
 
@@ -121,45 +157,53 @@ final class DenialWaits {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private CompletableFuture<OptionalLong> from(
-      long nowMs, Denials denials, Request.Decide request, Reader reader) {
-    denials.clusterAheadMs = nowMs - localMs();
+  private CompletableFuture<Reading> fresh(
+      Denials denials, Supplier<CompletableFuture<Reading>> read) {
     if (!denials.storm || denials.reading == null) {
       denials.readAtMs = localMs();
-      denials.reading = read(request, denials, reader);
+      denials.reading = read.get();
     } else if (localMs() - denials.readAtMs >= REFRESH_MS) {
       denials.readAtMs = localMs();
-      CompletableFuture<Reading> next = read(request, denials, reader);
+      CompletableFuture<Reading> next = read.get();
       next.thenRun(() -> denials.reading = next);
     }
-    return denials.reading.thenApply(reading -> waitFor(request, reading, nowMs));
+    return denials.reading;
+  }
+
+  /** Its own range can tell, so this costs no census. Its holds are not listed. */
+  private static CompletableFuture<Reading> readParty(Request.Decide request, Reader reader) {
+    CompletableFuture<Reading> reading = new CompletableFuture<>();
+    reader.timer.after(PATIENCE_MS, () -> reading.complete(Reading.NONE));
+    PartyUsage.add(
+        new Answer.Usage(List.of()),
+        request.party().usageReads(request.workspace()),
+        reader.ask,
+        usage -> reading.complete(new Reading(usage, null)));
+    return reading;
   }
 
   /** A storm's reading is shared, so it has the holds whatever this request needs. */
-  private CompletableFuture<Reading> read(Request.Decide request, Denials denials, Reader reader) {
-    if (denials.ofParty) {
-      // Its own range can tell, so many subjects' denials cost no census. Its holds are not listed.
-      CompletableFuture<Reading> reading = new CompletableFuture<>();
-      reader.timer.after(PATIENCE_MS, () -> reading.complete(new Reading(null, null)));
-      PartyUsage.add(
-          new Answer.Usage(List.of()),
-          request.party().usageReads(request.workspace()),
-          reader.ask,
-          usage -> reading.complete(new Reading(usage, null)));
-      return reading;
-    }
+  private CompletableFuture<Reading> readWorkspace(
+      Request.Decide request, Denials denials, Reader reader) {
     boolean shared = denials.storm;
     return reader
-        .read(new Request.ReadUsage(request.workspace(), null))
+        .readOutlook(request.workspace())
         .thenCompose(
-            answer ->
-                answer instanceof Answer.Usage usage
-                        && (shared
-                            ? usage.limits().stream().anyMatch(limit -> limit.held() > 0)
-                            : new RoomForecast(usage.limits(), request.amounts()).needsHolds())
-                    ? holdsFor(denials, request.workspace(), reader)
-                        .thenApply(holds -> new Reading(answer, holds))
-                    : completedFuture(new Reading(answer, List.of())));
+            answer -> {
+              Reading reading = new Reading(answer, List.of());
+              Answer.Outlook outlook = reading.outlook();
+              return outlook != null
+                      && (shared
+                          ? outlook.limits().stream().anyMatch(limit -> limit.held() > 0)
+                          : needsHolds(request, outlook.limits()))
+                  ? holdsFor(denials, request.workspace(), reader)
+                      .thenApply(holds -> new Reading(answer, holds))
+                  : completedFuture(reading);
+            });
+  }
+
+  private static boolean needsHolds(Request.Decide request, List<LimitUsage> rows) {
+    return new RoomForecast(rows, List.of(), request.amounts()).needsHolds();
   }
 
   private CompletableFuture<@Nullable List<Answer.OpenHold>> holdsFor(
@@ -173,16 +217,36 @@ final class DenialWaits {
     return denials.holds;
   }
 
-  private static OptionalLong waitFor(Request.Decide request, Reading reading, long nowMs) {
-    if (!(reading.usage instanceof Answer.Usage usage)) {
-      return withoutFigures(reading.usage);
+  /**
+   * A level that did not deny is left out if it cannot be read, which can only advise too early.
+   */
+  private static OptionalLong waitFor(
+      Request.Decide request, Reading denying, Reading other, long nowMs) {
+    if (denying.outlook() == null) {
+      return withoutFigures(denying.usage);
     }
-    var forecast = new RoomForecast(usage.limits(), request.amounts());
-    if (reading.holds == null && forecast.needsHolds()) {
-      return OptionalLong.of(UNKNOWN_WAIT_MS);
+    List<LimitUsage> rows = new ArrayList<>();
+    List<RoomAhead> ahead = new ArrayList<>();
+    List<Answer.OpenHold> holds = List.of();
+    long leastWaitMs = 0;
+    for (Reading reading : List.of(denying, other)) {
+      Answer.Outlook outlook = reading.outlook();
+      if (outlook != null) {
+        for (LimitUsage row : outlook.limits()) {
+          if (reading.holds == null && needsHolds(request, List.of(row))) {
+            leastWaitMs = UNKNOWN_WAIT_MS;
+          } else {
+            rows.add(row);
+          }
+        }
+        ahead.addAll(outlook.ahead());
+        holds = requireNonNullElse(reading.holds, holds);
+      }
     }
-    long atMs = forecast.fitsAtMs(requireNonNullElse(reading.holds, List.of()), nowMs);
-    return atMs == Answer.NEVER ? OptionalLong.empty() : OptionalLong.of(atMs - nowMs);
+    long atMs = new RoomForecast(rows, ahead, request.amounts()).fitsAtMs(holds, nowMs);
+    return atMs == Answer.NEVER
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(leastWaitMs, atMs - nowMs));
   }
 
   private long localMs() {

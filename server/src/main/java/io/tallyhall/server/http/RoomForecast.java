@@ -3,17 +3,35 @@ package io.tallyhall.server.http;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.RoomAhead;
 import io.tallyhall.api.Window;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** When amounts will fit every limit at once, if nobody spends or changes anything meanwhile. */
-record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
+record RoomForecast(List<LimitUsage> usage, List<RoomAhead> ahead, Amounts amounts) {
   /** By then an expired hold can cause no denial. */
   static final long EXPIRY_SLACK_MS = 250;
 
   RoomForecast {
     usage = usage.stream().filter(it -> !it.soft() && amounts.get(it.meter()) > 0).toList();
+    ahead = withNextPeriods(usage, ahead);
+  }
+
+  /** In order of time. A limit of which nothing else is known has its size in each later period. */
+  private static List<RoomAhead> withNextPeriods(List<LimitUsage> usage, List<RoomAhead> known) {
+    List<RoomAhead> all = new ArrayList<>(known);
+    for (LimitUsage row : usage) {
+      long endMs = row.periodEndMs();
+      if (known.stream().noneMatch(it -> it.name().equals(row.name()) && it.fromMs() <= endMs)) {
+        all.add(new RoomAhead(row.name(), row.meter(), endMs, row.nextLimit()));
+      }
+    }
+    all.sort(Comparator.comparingLong(RoomAhead::fromMs));
+    return all;
   }
 
   /** Whether the time depends on when holds expire. */
@@ -26,13 +44,27 @@ record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
 
   /** Or {@link Answer#NEVER}. {@code holds} may be only some of the open ones. */
   long fitsAtMs(List<Answer.OpenHold> holds, long nowMs) {
-    long atMs =
-        usage.stream().mapToLong(it -> fitsFromMs(it, holds, nowMs)).reduce(nowMs, Math::max);
-    // Room that a grant gave may be gone by the time the others have
-    // some.
-    return usage.stream().anyMatch(it -> atMs >= it.periodEndMs() && !fitsNextPeriod(it))
+    Map<String, Long> fitsFromMs = new HashMap<>();
+    usage.forEach(row -> fitsFromMs.put(row.name(), fitsFromMs(row, holds, nowMs)));
+    long atMs = fitsFromMs.values().stream().reduce(nowMs, Math::max);
+    for (RoomAhead next : ahead) {
+      if (atMs < next.fromMs()) {
+        break;
+      }
+      fitsFromMs.put(next.name(), fitsFromMs(next, holds, nowMs));
+      atMs = fitsFromMs.values().stream().reduce(Math.max(nowMs, next.fromMs()), Math::max);
+    }
+    return atMs;
+  }
+
+  private long fitsFromMs(RoomAhead next, List<Answer.OpenHold> holds, long nowMs) {
+    long spare = next.room() - amounts.get(next.meter());
+    return spare < 0
         ? Answer.NEVER
-        : atMs;
+        : usage.stream()
+            .filter(row -> row.name().equals(next.name()) && next.fromMs() < row.periodEndMs())
+            .mapToLong(row -> freedAtMs(row, row.held() - spare, holds, nowMs))
+            .reduce(nowMs, Math::max);
   }
 
   private long fitsFromMs(LimitUsage limit, List<Answer.OpenHold> holds, long nowMs) {
@@ -48,11 +80,11 @@ record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
     }
     return missing(limit) > limit.held()
         ? limit.periodEndMs()
-        : Math.min(limit.periodEndMs(), freedAtMs(limit, holds, nowMs));
+        : Math.min(limit.periodEndMs(), freedAtMs(limit, missing(limit), holds, nowMs));
   }
 
   /** If the holds that were read do not free enough, their last expiry stands for the rest. */
-  private long freedAtMs(LimitUsage limit, List<Answer.OpenHold> holds, long nowMs) {
+  private long freedAtMs(LimitUsage limit, long needed, List<Answer.OpenHold> holds, long nowMs) {
     List<Answer.OpenHold> inTheWay =
         holds.stream()
             .filter(hold -> hold.decidedAtMs() >= limit.periodStartMs())
@@ -61,7 +93,7 @@ record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
             .sorted(Comparator.comparingLong(Answer.OpenHold::expiresAtMs))
             .toList();
     long atMs = nowMs;
-    long missing = missing(limit);
+    long missing = needed;
     for (int i = 0; i < inTheWay.size() && missing > 0; i++) {
       missing -= inTheWay.get(i).amounts().get(limit.meter());
       atMs = inTheWay.get(i).expiresAtMs() + EXPIRY_SLACK_MS;
@@ -71,9 +103,5 @@ record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
 
   private long missing(LimitUsage limit) {
     return amounts.get(limit.meter()) - limit.room();
-  }
-
-  private boolean fitsNextPeriod(LimitUsage limit) {
-    return limit.periodEndMs() != Answer.NEVER && amounts.get(limit.meter()) <= limit.nextLimit();
   }
 }

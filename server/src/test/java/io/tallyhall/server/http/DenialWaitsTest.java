@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.RoomAhead;
+import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -28,6 +32,8 @@ class DenialWaitsTest {
   private long nanos;
   private final DenialWaits waits = new DenialWaits(() -> nanos);
   private @Nullable List<LimitUsage> usage;
+  private List<LimitUsage> usageOfAnn = List.of();
+  private @Nullable List<RoomAhead> ahead = List.of();
   private Answer checked = new Answer.Allowed(NOW, null, false);
 
   @Test
@@ -164,6 +170,30 @@ class DenialWaitsTest {
     assertThat(waitFor(7)).as("no hold matters").hasValue(MONTH);
   }
 
+  @Test
+  void waitsForTheLevelThatDidNotDenyToo() {
+    usage = List.of(limit(10, 10, 0, 10, MINUTE));
+    usageOfAnn = List.of(new LimitUsage("each", "t", 5, 5, 0, 5, 1, NOW + MONTH, false, false, 0));
+    assertThat(
+            waits.find(
+                Request.Decide.charge("w", "k", Amounts.of("t", 1)).by(Party.of("ann")),
+                new Answer.Denied(NOW, "l", NOW + MINUTE, false),
+                new DenialWaits.Reader(this::answer, (_, task) -> timers.add(task))))
+        .isCompletedWithValue(OptionalLong.of(MONTH));
+  }
+
+  @Test
+  void goesByTheRoomThatHomeForesees() {
+    usage = List.of(limit(10, 10, 0, 10, MINUTE));
+    ahead =
+        List.of(new RoomAhead("l", "t", NOW + MINUTE, 2), new RoomAhead("l", "t", NOW + MONTH, 30));
+    assertThat(waitFor(2)).hasValue(MINUTE);
+    assertThat(waitFor(3)).hasValue(MONTH);
+    assertThat(waitFor(31)).isEmpty();
+    ahead = null;
+    assertThat(waitFor(3)).as("home is of an older release").hasValue(MINUTE);
+  }
+
   private OptionalLong waitFor(long amount) {
     return find(amount, false).resultNow();
   }
@@ -187,6 +217,13 @@ class DenialWaitsTest {
       }
     } else if (request instanceof Request.Decide) {
       reply.accept(checked);
+    } else if (request instanceof ReadSubject) {
+      reply.accept(new Answer.Usage(usageOfAnn));
+    } else if (usage != null && ((Request.ReadUsage) request).looksAhead()) {
+      reply.accept(
+          ahead == null
+              ? new Answer.Refused(Status.INVALID, "unknown tag")
+              : new Answer.Outlook(usage, ahead));
     } else if (usage != null) {
       reply.accept(new Answer.Usage(usage));
     }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class UsageReader extends CensusWaiter {
   private final @Nullable Long atMs;
   private final boolean includeDeleted;
+  private final boolean looksAhead;
   private final @Nullable UsageWindow window;
   private final ReadablePeriods readable;
 
@@ -33,6 +34,7 @@ final class UsageReader extends CensusWaiter {
     super(term, attempt);
     this.atMs = request.atMs();
     this.includeDeleted = request.includeDeleted();
+    this.looksAhead = request.looksAhead();
     this.window = request.ended();
     this.readable = new ReadablePeriods(term.periods());
   }
@@ -76,7 +78,9 @@ final class UsageReader extends CensusWaiter {
         usage.add(row);
       }
     }
-    return new Answer.Usage(usage);
+    return looksAhead
+        ? new RoomOutlook(account, term.periods()).from(usage)
+        : new Answer.Usage(usage);
   }
 
   /** The only period of a sliding or lifetime limit has no start, so it holds every instant. */

@@ -1,0 +1,155 @@
+package io.tallyhall.range.calls;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.RoomAhead;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.ChangeRule;
+import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Moment;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.limits.Transition;
+import io.tallyhall.ledger.wallet.IdleWallet;
+import io.tallyhall.ledger.wallet.Terms;
+import io.tallyhall.ledger.wallet.Usage;
+import io.tallyhall.ledger.wallet.Wallet;
+import io.tallyhall.range.leader.PeriodOpener;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a workspace's room in time to come. It gives the coming events to copies of the wallets, so
+ * it has no rule of its own for any amount.
+ */
+final class RoomOutlook {
+  /** Of one limit. A caller who would wait for more is told to ask again after these. */
+  private static final int MOST_EVENTS = 32;
+
+  private final Account account;
+  private final PeriodOpener calendar;
+  private final long changeMs;
+  private final Transition change;
+  private final List<RoomAhead> ahead = new ArrayList<>();
+
+  RoomOutlook(Account account, PeriodOpener calendar) {
+    this.account = account;
+    this.calendar = calendar;
+    LimitSet limitSet = account.limitSet();
+    boolean waits = limitSet.settings().scheduled() != null;
+    changeMs = waits ? limitSet.settings().dueAtMs() : Answer.NEVER;
+    change =
+        Transition.ofDue(ChangeRule.FORMAT_7, limitSet, new Moment(waits ? changeMs : 0, 0, true));
+  }
+
+  /** {@code rows} are the present ones of the whole workspace's limits. */
+  Answer.Outlook from(List<LimitUsage> rows) {
+    List<PlanLimit> puts = new ArrayList<>(change.puts());
+    for (LimitUsage row : rows) {
+      Limit live = account.limitSet().live(row.name());
+      PlanLimit put =
+          puts.stream().filter(it -> it.name().equals(row.name())).findAny().orElse(null);
+      if (live != null
+          && live.spec().takesGrants()
+          && (put != null || account.wallets().openFor(live) != null)) {
+        Wallet wallet = walletOf(live, row);
+        boolean ends = put != null || change.deletes().contains(row.name());
+        if (passTime(wallet, live, ends ? changeMs : Answer.NEVER) && put != null) {
+          Limit next = limitOf(put);
+          putAndPassTime(next.inheritsCreditOf(live) ? wallet : walletOf(next), put);
+        }
+        puts.remove(put);
+      }
+    }
+    puts.forEach(put -> putAndPassTime(walletOf(limitOf(put)), put));
+    change.deletes().forEach(name -> ahead.add(RoomAhead.unbounded(name, "", changeMs)));
+    return new Answer.Outlook(rows, ahead);
+  }
+
+  private Wallet walletOf(Limit live, LimitUsage row) {
+    Wallet own = account.wallets().openFor(live);
+    if (own != null) {
+      return IdleWallet.copyOf(own, row.used() + row.overage());
+    }
+    Wallet wallet = new Wallet();
+    Terms terms = termsOf(live, new Period(row.periodStartMs(), row.periodEndMs()));
+    wallet.enter(terms, null, wallet.leastNextSpan());
+    long work = Math.max(0, live.size() - row.room() - row.held());
+    wallet.count(terms.key(), Long.MAX_VALUE, new Usage(work, 0, 0), wallet.leastNextSpan());
+    return wallet;
+  }
+
+  /** For a limit that the change puts, for which credit may be waiting. */
+  private Wallet walletOf(Limit next) {
+    Wallet own = account.wallets().openFor(next);
+    return own == null ? new Wallet() : IdleWallet.copyOf(own, 0);
+  }
+
+  private Limit limitOf(PlanLimit put) {
+    return account.limitSet().afterPut(put, ChangeRule.FORMAT_7, changeMs);
+  }
+
+  private void putAndPassTime(Wallet wallet, PlanLimit put) {
+    Limit limit = limitOf(put);
+    applyEventsThrough(wallet, changeMs);
+    CounterKey shared = change.continuedBy(put) == null ? null : wallet.outlook().current();
+    if (limit.spec().takesGrants() && enter(wallet, limit, changeMs, shared)) {
+      passTime(wallet, limit, Answer.NEVER);
+    } else {
+      giveUp(limit, changeMs);
+    }
+  }
+
+  /** Notes the room after each event before that instant. False if it could not get that far. */
+  private boolean passTime(Wallet wallet, Limit limit, long beforeMs) {
+    boolean periodsAreAlike = false;
+    for (int events = 0; ; events++) {
+      long atMs = periodsAreAlike ? wallet.outlook().creditEndsAtMs() : wallet.dueAtMs();
+      if (atMs >= beforeMs) {
+        return true;
+      }
+      applyEventsThrough(wallet, atMs);
+      periodsAreAlike |=
+          wallet.outlook().current() == null
+              && (limit.size() == 0
+                  || !wallet.outlook().rollsOverBelow(limit.spec().extras().rollover()));
+      if (events == MOST_EVENTS || !enter(wallet, limit, atMs, null)) {
+        giveUp(limit, atMs);
+        return false;
+      }
+    }
+  }
+
+  private static void applyEventsThrough(Wallet wallet, long timeMs) {
+    while (wallet.dueAtMs() <= timeMs) {
+      wallet.applyNextDue(wallet.spanNumber() + 1);
+    }
+  }
+
+  /** False if the limit's zone is unknown here. */
+  private boolean enter(Wallet wallet, Limit limit, long atMs, @Nullable CounterKey predecessor) {
+    Period period = calendar.find(account, limit.terms(), atMs);
+    if (period == null) {
+      return false;
+    }
+    Terms terms = termsOf(limit, period);
+    wallet.enter(terms, predecessor, wallet.spanNumber() + 1);
+    ahead.add(
+        limit.spec().soft()
+            ? RoomAhead.unbounded(limit.name(), limit.spec().meter(), atMs)
+            : new RoomAhead(limit.name(), limit.spec().meter(), atMs, wallet.room(terms.key())));
+    return true;
+  }
+
+  private void giveUp(Limit limit, long fromMs) {
+    ahead.add(RoomAhead.unbounded(limit.name(), limit.spec().meter(), fromMs));
+  }
+
+  private static Terms termsOf(Limit limit, Period period) {
+    return new Terms(
+        limit.id(), period, limit.size(), limit.spec().soft(), limit.spec().extras().rollover());
+  }
+}
