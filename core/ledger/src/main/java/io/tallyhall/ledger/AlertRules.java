@@ -113,6 +113,17 @@ public final class AlertRules {
     }
   }
 
+  /** After that limit is put. The period may be over before home next looks at it. */
+  static void watchFrom(Account home, Limit put, long nowMs) {
+    if (put.hasAlerts()
+        || home.alerts().watches().stream().anyMatch(it -> it.budget().limit() == put.id())) {
+      Budget current = home.budgetAt(put.id(), nowMs);
+      if (home.alerts().watchOf(put.id(), home.peek(current)) == null) {
+        replace(home, List.of(watchOf(home, current)));
+      }
+    }
+  }
+
   /** For two budgets of one period, whose usage home knows. No alert comes twice in it. */
   static void carryOver(Account home, Budget from, Budget to) {
     AlertWatch old = home.alerts().watchOf(from.limit(), home.peek(from));
@@ -196,9 +207,14 @@ public final class AlertRules {
     Map<Budget, Count> counted = new HashMap<>();
     counts.forEach(count -> counted.put(count.budget(), count));
     List<AlertWatch> kept = new ArrayList<>();
-    for (AlertWatch before : watches()) {
+    WatchChain chain = new WatchChain(home, watches(), usesFormat7 ? nowMs : Long.MIN_VALUE);
+    for (AlertWatch before : chain.watches()) {
       Limit limit = home.limitSet().limit(before.budget().limit());
       Allotment pool = home.peek(before.budget());
+      if (chain.holdsBack(before)) {
+        kept.add(before.keepingTheListOf(limit));
+        continue;
+      }
       boolean ended = pool.period().endMs() <= nowMs;
       boolean hasItsLimit = UsageRows.hasItsLimit(home, limit.id(), pool, nowMs);
       // Credit that moves on lowers a past period's limit, which is no cause for an alert. Nor is a
@@ -224,7 +240,7 @@ public final class AlertRules {
         watch = look(watch, limit, count, home.isShared() ? version : home.roomVersion());
       }
       if (watch != null) {
-        kept.add(watch);
+        kept.add(ended && usesFormat7 ? watch.keepingTheListOf(limit) : watch);
       }
     }
     List<Alert> unsent = home.alerts().unsent();

@@ -57,6 +57,9 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     if (keeper != null) {
       keeper.put(limit, predecessor, ledger.timeMs());
     }
+    if (ledger.usesFormat7()) {
+      AlertRules.watchFrom(account, limit, ledger.timeMs());
+    }
     return limit;
   }
 

@@ -39,7 +39,7 @@ public record AlertWatch(
    * @param takenOver what limits that this one replaced had taken of the same period. It counts
    *     towards both the work and the {@code cap}.
    * @param handedOn whether a limit that replaced this one tells the period's thresholds
-   * @param listAtEnd null unless {@code alert_at} has changed since the period ended
+   * @param listAtEnd {@code alert_at} as it stood when the period ended; null until then
    */
   public record History(long takenOver, boolean handedOn, @Nullable List<Integer> listAtEnd) {
     private static final History NONE = new History(0, false, null);
@@ -67,9 +67,13 @@ public record AlertWatch(
     return Objects.requireNonNullElse(history.listAtEnd, limit.spec().extras().alertAt());
   }
 
-  /** For a period that has ended, just before that limit gets another list. */
+  /** For a period that has ended, since that limit may get another list. */
   public AlertWatch keepingTheListOf(Limit limit) {
-    return with(new History(history.takenOver, history.handedOn, percentagesOf(limit)));
+    return keeping(percentagesOf(limit));
+  }
+
+  public AlertWatch keeping(List<Integer> listAtEnd) {
+    return with(new History(history.takenOver, history.handedOn, listAtEnd));
   }
 
   public AlertWatch handedOn() {

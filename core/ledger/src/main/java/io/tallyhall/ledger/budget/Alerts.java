@@ -44,6 +44,15 @@ public record Alerts(List<AlertWatch> watches, List<Alert> unsent) {
     return null;
   }
 
+  /** The start of that limit's first ended period that is yet to be told as final. */
+  long untoldFromMs(int limit) {
+    return watches.stream()
+        .filter(watch -> watch.budget().limit() == limit && watch.history().listAtEnd() != null)
+        .mapToLong(watch -> watch.budget().periodStartMs())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   public Alerts without(Set<Position> ids) {
     return new Alerts(watches, unsent.stream().filter(alert -> !ids.contains(alert.id())).toList());
   }

@@ -179,9 +179,9 @@ public final class Periods {
    * Drops periods that can be neither read nor changed, and packs the others that are over. Only a
    * sole holder knows its holds.
    *
-   * @param walletsTimeMs a wallet has yet to pass through the periods that end after this
+   * @param neededFromMs a wallet has yet to pass through the periods that end after this
    */
-  void tidy(boolean soleHolder, long walletsTimeMs, long nowMs) {
+  void tidy(boolean soleHolder, long neededFromMs, long nowMs) {
     List<Period> periods = periods();
     Set<Period> forgotten = new HashSet<>();
     Iterator<PackedPeriods.Entry> entries = packed.entries().iterator();
@@ -189,7 +189,7 @@ public final class Periods {
     for (Period old : periods.subList(0, Math.max(0, periods.size() - READABLE - 1))) {
       boolean settled = isSettled(old, nowMs);
       Allotment loose = byStart.get(old.startMs());
-      if (old.endMs() > walletsTimeMs) {
+      if (old.endMs() > neededFromMs) {
         break;
       } else if (loose != null && (!loose.pool().credits().isEmpty() || isInAWallet(loose))) {
         continue;

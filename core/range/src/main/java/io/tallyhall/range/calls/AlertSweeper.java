@@ -6,7 +6,9 @@ import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Accounts;
 import io.tallyhall.ledger.AlertCommand;
 import io.tallyhall.ledger.AlertRules;
+import io.tallyhall.ledger.WatchChain;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.leader.AlertLine;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -88,6 +90,13 @@ public final class AlertSweeper {
     for (Limit limit : account.limitSet().live()) {
       if (limit.hasAlerts()) {
         term.periods().openCurrent(account, limit.id(), PeriodOpener.AHEAD_MS);
+      }
+    }
+    for (AlertWatch watch : account.alerts().watches()) {
+      if (WatchChain.lacksItsNextPeriod(account, watch, term.time().nowMs())) {
+        term.periods()
+            .openReadableSince(
+                account, watch.budget().limit(), WatchChain.resumesAtMs(account, watch));
       }
     }
     Position slot = account.slot();

@@ -54,6 +54,19 @@ public final class PeriodOpener {
     return refusal;
   }
 
+  /** The periods from that instant until now, as far back as they can be read. */
+  public void openReadableSince(Account account, int limit, long sinceMs) {
+    long atMs = time.nowMs();
+    for (int left = Periods.READABLE; left > 0 && atMs >= sinceMs; left--) {
+      Period period = find(account, limit, atMs);
+      if (period == null) {
+        return;
+      }
+      open(account, limit, atMs);
+      atMs = period.startMs() - 1;
+    }
+  }
+
   /** The two in which a subject's usage can be read. */
   public void openCurrentAndLast(Account account, int limit) {
     Period current = find(account, limit, time.nowMs());

@@ -7,6 +7,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.UsageWindow;
 import io.tallyhall.audit.AlertAudit;
 import io.tallyhall.simulation.load.Inquiry;
 import io.tallyhall.simulation.world.SeededRandom;
@@ -14,6 +15,7 @@ import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A workspace with alerts on a hard limit and on a smaller soft one. Their periods end while it is
@@ -26,6 +28,7 @@ final class AlertCustomer {
   private static final List<Integer> ALERT_AT = List.of(50, 90, 100, 150);
   private static final long SOFT_SIZE = 200;
   private static final long TTL_MS = 600_000;
+  private static final long MINUTE_MS = 60_000;
 
   /** {@code start} is the world's stamp from before the request. */
   private record Denial(long start, long decidedAtMs) {}
@@ -37,6 +40,7 @@ final class AlertCustomer {
   private final AlertAudit alerts;
   private final List<Denial> denials = new ArrayList<>();
   private final List<LimitUsage> rows = new ArrayList<>();
+  private final List<LimitUsage> laterRows = new ArrayList<>();
   private long anchorMs;
   private long lastGrantEnd;
   private long credit;
@@ -109,17 +113,19 @@ final class AlertCustomer {
           new Request.ReadUsage(name, atMs),
           answer -> rows.addAll(((Answer.Usage) answer).limits()));
     }
+    // Half of the readable periods, so that they stay readable however long this read takes.
+    long beforeMs = world.epochMillis() - 1_000;
+    long fromMs = Math.max(anchorMs + 2 * MINUTE_MS, beforeMs - 20 * MINUTE_MS);
+    if (fromMs < beforeMs) {
+      world.reached("alerts of later periods audited");
+      callers.ask(
+          new Request.ReadUsage(name, null, false, new UsageWindow(fromMs, beforeMs, "")),
+          answer -> laterRows.addAll(((Answer.Usage) answer).limits()));
+    }
   }
 
-  /** A period that passes wholly during an outage is never opened. */
   List<LimitUsage> lackingAlerts() {
-    return rows.stream()
-        .filter(
-            row ->
-                row.periodStartMs() < anchorMs
-                    || row.used() > 0
-                    || !denialsIn(row).isEmpty()
-                    || !world.skippedTimeWithin(row.periodStartMs(), row.periodEndMs()))
+    return Stream.concat(rows.stream(), laterRows.stream())
         .filter(
             row ->
                 !alerts.isComplete(name, row, hasLostCredit(row) ? List.of() : ALERT_AT)

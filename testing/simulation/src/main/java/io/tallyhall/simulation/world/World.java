@@ -20,7 +20,7 @@ public final class World {
 
   private final EventQueue events = new EventQueue();
   private final Map<String, Long> paths = new TreeMap<>();
-  private final TreeMap<Long, Long> skipEndsByStart = new TreeMap<>();
+
   private final SplittableRandom random;
   private final @Nullable Consumer<String> trace;
   private final long maxEvents;
@@ -106,14 +106,7 @@ public final class World {
 
   /** Time passes with everything frozen: clocks move on, and events keep their distances. */
   void skipTime(long nanos) {
-    long fromMs = epochMillis();
     skipped += nanos;
-    skipEndsByStart.put(fromMs, epochMillis());
-  }
-
-  /** Whether everything was frozen for some of that span. */
-  public boolean skippedTimeWithin(long fromMs, long toMs) {
-    return skipEndsByStart.headMap(toMs).values().stream().anyMatch(endMs -> endMs > fromMs);
   }
 
   /** Counts one more arrival at a path worth reporting. */
