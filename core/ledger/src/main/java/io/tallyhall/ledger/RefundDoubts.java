@@ -17,7 +17,9 @@ public final class RefundDoubts {
       int meter = cost.meter(i);
       List<Limit> limits =
           account.limitSet().remembered().stream().filter(it -> it.meter() == meter).toList();
-      if (liesInAJoinedPause(limits, obeyedMs)) {
+      if (liesInAJoinedPause(limits, obeyedMs)
+          || (limits.size() > 1
+              && limits.stream().anyMatch(it -> account.mayHaveDroppedALag(it, billedAtMs)))) {
         return true;
       }
     }

@@ -11,6 +11,7 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitBounds;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Transition;
@@ -93,6 +94,9 @@ final class WorkspaceChanges {
         command.transition(
             ChangeRule.of(ledger.usesFormat7()), account.limitSet(), nowMs, mayHaveHolds());
     String refusal = transition.refusal();
+    if (refusal == null && ledger.usesFormat7()) {
+      refusal = refusalByBounds(transition);
+    }
     if (refusal != null) {
       return new Answer.Refused(Status.INVALID, "plan: " + refusal);
     }
@@ -128,6 +132,18 @@ final class WorkspaceChanges {
       }
     }
     return transition.settings().view();
+  }
+
+  private @Nullable String refusalByBounds(Transition transition) {
+    LimitBounds bounds = new LimitBounds(account.limitSet());
+    for (PlanLimit put : transition.puts()) {
+      Period current = currentPeriod(put);
+      String refusal = current == null ? null : bounds.refusal(put, current, nowMs);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    return null;
   }
 
   /** In a split workspace, the leader gives grounds only once the earlier holds have ended. */

@@ -32,7 +32,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However often limits change, a call is decided exactly or is refused. */
 class ManyChangesTest {
@@ -77,9 +76,9 @@ class ManyChangesTest {
     rig.assertSound();
   }
 
-  @Test
-  @ExpectedToFail("A holder keeps only 16 adoption lags, and does not note that it has dropped one")
-  void aRefundNeverReachesALimitThatItsHolderHadNotHeardOf() {
+  @ParameterizedTest
+  @CsvSource({"10, REFUNDED", "130, TOO_OLD"})
+  void aRefundNeverReachesALimitThatItsHolderHadNotHeardOf(int deletions, Status answer) {
     rig = Rig.withLimit(1_000, 2);
     rig.pass(5_000);
     String early = rig.keyIn(1);
@@ -93,25 +92,23 @@ class ManyChangesTest {
     rig.delivers = _ -> true;
     rig.pass(1_000);
     rig.put("other", 1);
-    deleteAndPutAgain("other", 10);
+    deleteAndPutAgain("other", deletions);
     rig.ranges.getLast().changeLeader(true);
     rig.pass(1_000);
 
-    assertThat(refund(key)).isEqualTo(Status.REFUNDED);
+    assertThat(refund(key)).isEqualTo(answer);
     assertThat(rig.usage().limit()).isEqualTo(50);
     assertThat(refund(early)).isEqualTo(Status.REFUNDED);
     rig.assertSound();
   }
 
   @Test
-  @ExpectedToFail("A change of plan is not checked against LimitBounds")
   void aFullLimitSetTakesNoNewPlan() {
     beginWithDeletedLimits(2_300, Pauses.MOST_KEPT);
     assertThat(onPlan(MONTHLY, 1)).isEqualTo(Status.INVALID);
   }
 
   @Test
-  @ExpectedToFail("A change of plan is not checked against LimitBounds")
   void aHoldFollowsItsCounterUntilReplacementsAreRefused() {
     LimitSpec hard = LimitSpec.of("tokens", PeriodKind.MINUTE).withPer(Per.SUBJECT);
     onPlan(hard, 100);

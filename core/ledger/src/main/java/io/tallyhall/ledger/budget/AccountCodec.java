@@ -34,9 +34,9 @@ public final class AccountCodec {
             | (account.purses.isEmpty() ? 0 : HAS_WALLETS)
             | (account.unpurgedFrom() == null ? 0 : IS_PURGING)
             | (account.absorbed.count() == 0 ? 0 : HAS_ABSORBED)
-            | (account.lags.spans().isEmpty() ? 0 : HAS_LAGS)
+            | (account.lags.isEmpty() ? 0 : HAS_LAGS)
             | (account.alerts().isEmpty() ? 0 : HAS_ALERTS));
-    if (!account.lags.spans().isEmpty()) {
+    if (!account.lags.isEmpty()) {
       account.lags.write(out);
     }
     if (account.absorbed.count() > 0) {

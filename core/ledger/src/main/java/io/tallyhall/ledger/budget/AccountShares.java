@@ -2,6 +2,7 @@ package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 
 /** Divides a workspace's account when its range splits, and joins two when they merge. */
@@ -43,7 +44,7 @@ public final class AccountShares {
    * @param latestBirth of any holder so far
    */
   public static void absorb(
-      Account home, Account other, Position last, long latestBirth, long nowMs) {
+      Account home, Account other, Position last, long latestBirth, long nowMs, ChangeRule rule) {
     for (Limit limit : home.limitSet.limits()) {
       Periods periods = home.periods(limit.id());
       for (Allotment share : other.periods(limit.id()).all()) {
@@ -63,7 +64,7 @@ public final class AccountShares {
         }
       }
     }
-    home.lags = home.lags.joined(other.lags.within(new Bounds(other.first(), last)));
+    home.lags = home.lags.joined(other.lags.within(new Bounds(other.first(), last)), rule);
     if (home.unpurgedFrom() == null) {
       home.setUnpurgedFrom(other.unpurgedFrom());
     }

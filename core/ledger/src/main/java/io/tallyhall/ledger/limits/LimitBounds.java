@@ -54,7 +54,7 @@ public final class LimitBounds {
     }
     boolean hasRoomForLinks =
         limitSet.namesakes(put.name()).stream()
-            .filter(limit -> limit.spec().sharesItsSizeWith(put.spec()))
+            .filter(limit -> !limit.equals(same) && limit.spec().sharesItsSizeWith(put.spec()))
             .allMatch(
                 limit ->
                     limitSet.linksInUse(limit, nowMs).size() + LINKS_OF_A_PUT
