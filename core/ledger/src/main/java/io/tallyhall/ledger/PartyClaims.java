@@ -10,7 +10,9 @@ import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,23 @@ public final class PartyClaims implements Undecided {
   }
 
   private final Map<CounterName, Exact> sums = new HashMap<>();
+
+  /** By row. A refund may yet count in any of its periods that had not ended by then. */
+  private final Map<Position, List<Long>> refundTimesMs = new HashMap<>();
+
+  @Override
+  public boolean hasRefundBefore(Position row, long timeMs) {
+    return refundTimesMs.getOrDefault(row, List.of()).stream().anyMatch(atMs -> atMs < timeMs);
+  }
+
+  private void noteRefund(Position row, Long timeMs, int sign) {
+    List<Long> timesMs = refundTimesMs.computeIfAbsent(row, _ -> new ArrayList<>());
+    if (sign > 0) {
+      timesMs.add(timeMs);
+    } else if (timesMs.remove(timeMs) && timesMs.isEmpty()) {
+      refundTimesMs.remove(row);
+    }
+  }
 
   @Override
   public Sums of(Position row, int limit, long periodEndMs) {
@@ -58,13 +77,14 @@ public final class PartyClaims implements Undecided {
     for (Claim.Line line : pending.claim().lines()) {
       LimitSpec spec = account.limitSet().limit(line.limit()).spec();
       if (PartyBudgets.applies(spec, party)) {
+        Position row = SubjectRow.positionOf(account, party, spec.per());
+        if (pending.claim().refund() != null) {
+          noteRefund(row, pending.claim().timeMs(), sign);
+        }
         long need =
             LimitKind.ofOneCounter(spec).need(pending.claim().use(), line.held(), line.asked());
         sums.merge(
-            new CounterName(
-                SubjectRow.positionOf(account, party, spec.per()),
-                line.limit(),
-                line.period().endMs()),
+            new CounterName(row, line.limit(), line.period().endMs()),
             new Exact(
                 sign,
                 BigInteger.valueOf(sign * Math.max(need, 0)),

@@ -63,7 +63,11 @@ public final class Refunds {
   /** {@code SHORT} makes a claim of it. */
   static Outcome tryAlone(Ledger ledger, Command.Refund refund) {
     Account account = ledger.accounts().get(refund.position(), refund.rank());
-    return hasPeriods(account, refund.limits(), ledger.timeMs())
+    List<Integer> needed =
+        ledger.usesFormat7()
+            ? PartyRefunds.withHeirs(account.limitSet(), refund.limits(), ledger.timeMs())
+            : refund.limits();
+    return hasPeriods(account, needed, ledger.timeMs())
         ? Outcome.Plain.SHORT
         : Outcome.Plain.NO_PERIOD;
   }
@@ -118,8 +122,12 @@ public final class Refunds {
         account.touch(limit.id(), pending.claim().timeMs()).count(refunded);
       } else if (PartyBudgets.applies(limit.spec(), party)) {
         SubjectRow row = ledger.subjects().of(account, party, limit.spec().per());
-        Destination counted = Destination.of(account.limitSet(), limit, line.period());
-        row.count(counted.limit(), counted.period(), refunded);
+        if (ledger.usesFormat7()) {
+          PartyRefunds.count(row, account, limit, work, pending.claim().timeMs());
+        } else {
+          Destination counted = Destination.of(account.limitSet(), limit, line.period());
+          row.count(counted.limit(), counted.period(), refunded);
+        }
         ledger.subjects().store(row, account.limitSet(), ledger);
       }
     }

@@ -9,6 +9,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.PartyRefunds;
 import io.tallyhall.ledger.Refunds;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.MergeReport.Fate;
@@ -147,6 +148,21 @@ final class LoggedRefunds {
     }
   }
 
+  private void refundParty(Bill bill, Limit met, long amount, long timeMs) {
+    MergedPeriods periods = budgets.periods();
+    PartyRefunds.Share share =
+        PartyRefunds.shareOf(
+            budgets.history().setAt(timeMs),
+            met,
+            periods.periodAround(met.id(), bill.decidedAtMs),
+            amount,
+            timeMs,
+            limit -> periods.periodAround(limit.id(), timeMs));
+    biller
+        .subjects()
+        .refund(bill.party, periods.at(share.in().limit().id(), timeMs), timeMs, share.refunded());
+  }
+
   private void count(WorkLine line, Bill bill, Cost cost) {
     for (int id :
         Refunds.limitsOf(budgets.limitSet(), cost, bill.decidedAtMs - 1, bill.decidedAtMs)) {
@@ -160,7 +176,7 @@ final class LoggedRefunds {
             .events()
             .addRefund(line.place(), budget, refunded.amount(), bill.decidedAtMs, line.timeMs());
       } else {
-        biller.subjects().refund(bill.party, budget, line.timeMs(), refunded);
+        refundParty(bill, limit, refunded.amount(), line.timeMs());
       }
     }
   }

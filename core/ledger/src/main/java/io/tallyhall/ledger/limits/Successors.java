@@ -56,6 +56,21 @@ public final class Successors {
     return last;
   }
 
+  /**
+   * Whether some of its counters went on in a period with another end. Such a limit is never
+   * resumed, since that period may be final, and no row could tell its work from new work.
+   */
+  boolean haveLeftItsCalendar(Limit limit) {
+    for (Successor link : limit.successors()) {
+      for (CounterKey key = link.next(); key != null; key = after(key)) {
+        if (key.periodEndMs() != link.periodEndMs()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** That counter, and all that go on in it. */
   public List<CounterKey> endingIn(CounterKey key) {
     List<CounterKey> all = new ArrayList<>(List.of(key));

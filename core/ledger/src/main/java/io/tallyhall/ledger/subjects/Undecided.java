@@ -23,6 +23,10 @@ public interface Undecided {
 
   Sums of(Position row, int limit, long periodEndMs);
 
+  default boolean hasRefundBefore(Position row, long timeMs) {
+    return false;
+  }
+
   /** Adds to each counter the claims on those that go on in it. */
   default Undecided across(LimitSet limitSet) {
     return limitSet.successors().isEmpty()
@@ -30,6 +34,6 @@ public interface Undecided {
         : (row, limit, periodEndMs) ->
             limitSet.successors().endingIn(new CounterKey(limit, periodEndMs)).stream()
                 .map(key -> of(row, key.limit(), key.periodEndMs()))
-                .reduce(Sums.NONE, Sums::plus);
+                .reduce(new Sums(hasRefundBefore(row, periodEndMs) ? 1 : 0, 0, 0), Sums::plus);
   }
 }

@@ -13,6 +13,7 @@ import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.PartyRefunds;
 import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.Refunds;
 import io.tallyhall.ledger.RestoreState;
@@ -163,21 +164,22 @@ final class RefundAttempt extends KeyAttempt {
 
   private void refund(Account account, Cost cost, List<Claim.Bill> bills, boolean whole) {
     List<Integer> limits = bills.stream().flatMap(it -> it.limits().stream()).distinct().toList();
+    List<Integer> needed = PartyRefunds.withHeirs(account.limitSet(), limits, term.time().nowMs());
     if (account.isHome()) {
-      for (int limit : limits) {
+      for (int limit : needed) {
         String unknownZone = term.periods().openCurrent(account, limit, PeriodOpener.AHEAD_MS);
         if (unknownZone != null) {
           refuse(unknownZone);
           return;
         }
       }
-    } else if (!Refunds.hasPeriods(account, limits, term.time().nowMs())) {
+    } else if (!Refunds.hasPeriods(account, needed, term.time().nowMs())) {
       // A census brings them, even those of a deleted limit.
       attempt.stepAside();
       calls
           .escrow
           .holder(account)
-          .afterCensus(limits, this::startOver, () -> refuse(CensusWaiter.SILENT_RANGE));
+          .afterCensus(needed, this::startOver, () -> refuse(CensusWaiter.SILENT_RANGE));
       return;
     }
     long billedAtMs = original.decidedAtMs();
