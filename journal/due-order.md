@@ -71,13 +71,18 @@ A move of credit can lose some of it. `Handover.of` caps the rollover balance ev
 - **223, split, has 30 more overage.** A hold on two limits calls back 440 on one, and its claim is put off. A credit command returns the 440 and loses 30 to the cap before the claim is tried again.
 - **521 has 110 more balance, and 1938 has 70 less overage, both unsplit.** One hold frees rolled-over credit, and a later hold of the same budget needs more. With no outage, the credit moves on between them and is lost to the cap. After an outage, change 1 lets the later hold spend it at once.
 
-## Remaining steps
+## What came after
 
-1. Make a call-back part of its verdict. `Effects.callBackCredit` moves credit line by line, and `ClaimCommands` and `HoldRules.commit` can still put the end off afterwards. Work out all lines first, and move credit only if the end is decided. Then change 1 (`hasFreedCreditBeside`) can go. This should fix the three seeds above, but has not been tried. Moves that lose nothing, which `ledger/wallet` aims at, would remove their cause too.
-2. Drain split workspaces in bulk. By reading, `HoldTurns.mustWait` asks for a census for each 250 ms of expiries, and change 2 widens that. Let a census give each budget's earliest open end, and let home take all of a budget's ends up to a rival's. Also time an unsplit backlog that alternates between two ended periods, where change 3 needs a credit command between ends.
-3. Order the ends on subjects' limits around a waiting change. By reading, `DueOrder.addUnsettled` waits only for limits that take grants, and a holder judges a subject by whichever limit set it has.
-4. Announce the order for every home when the format rises, and after a restore. Only home's sweeper waits for it now, so another holder could still end a hold too early. Give both changes to `HoldSweeper` a Java test.
-5. Fix outage-skips-final-alert. When a watched period ends, `AlertRules` should keep a watch for the next one even if it is not stored, and `AlertSweeper` should open it. Then tighten the simulation's audit of final alerts.
-6. Check that restore replays a waiting change as of its instant.
-7. Describe in `core/formats.md` tag 55, the entry of `CreditEnds` that never ends, and values of `Credit.takenBack` below -2, which hold the instant of a take-back. **If format 7 has been released without this change, gate it on a new format.**
-8. Run 2,000 seeds of `DueOrderTest`, since the first 60 miss every fault above. Make the checks that are listed as not made, and run the full CI. Take the fixed bugs out of the known issues. The patch has their journal pages and the manual's new sentences.
+- [Wallets](wallet.md) replaced the moves of credit, which removed the cause of those three seeds.
+- [Subjects' holds](bugs/outage-reorders-users-holds-and-downgrade.md) now keep their order around a waiting change, and [every period gets its final alert](bugs/outage-skips-final-alert.md).
+- [No holder ends a hold](bugs/holder-ends-hold-before-older-change.md) ahead of a change that has waited since format 6, and [no work is refused](bugs/no-limit-beside-due-plan.md) for want of a limit that is due.
+
+With these, 2,000 seeds of `DueOrderTest` pass.
+
+## The slow drain is still open
+
+`split-streams-end-slowly-after-outage` takes 19 s with wallets. While any hold is open in a closed span, home takes only 250 ms of expiries for each round of messages. In the test rig, 300 streams that expired a second apart took 2,492 log entries.
+
+One fix was tried. An end in the open span that needs no more than it holds went ahead without waiting, since it only frees room. That brought the 300 streams below 300 entries. **But it changed a bill in seed 1162 of 2,000, so it was taken out.** An earlier hold with an overrun got room that came free only after it, and an older period then paid 160 less overage.
+
+An exact fix needs one more figure from each holder: the earliest end of a hold that overruns or lies in a closed span. Ends that only free room could then go in bulk up to that instant. It belongs in `ExpiryMark` and `ExpiryOutlook`, and has not been written.

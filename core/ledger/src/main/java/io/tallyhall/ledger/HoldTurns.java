@@ -34,10 +34,12 @@ public record HoldTurns(Holds holds, Account account, long nowMs) {
     return end.waitsForAWallet(account, nowMs);
   }
 
-  /** In a workspace with one holder: whether the hold's end must wait. */
+  /** Whether the hold's end must wait at its holder. */
   public boolean mustWait(HoldTerms hold, @Nullable Cost work) {
-    if (!account.keepsOrder() || account.isShared()) {
+    if (!account.keepsOrder()) {
       return false;
+    } else if (account.isShared()) {
+      return lacksItsPartysLimits(hold);
     }
     Ask end = askToEnd(hold, work);
     return followsAnEvent(end, end.timeMs(), end.endsByMs() - 1)
@@ -46,7 +48,14 @@ public record HoldTurns(Holds holds, Account account, long nowMs) {
             && followsAnotherHold(end, _ -> holds.hasOverdue(hold.position(), end.endsByMs())));
   }
 
-  /** In a workspace with one holder: whether more than other holds' ends is in its way. */
+  /** The holder judges a subject or member itself, so it must have heard of an earlier change. */
+  private boolean lacksItsPartysLimits(HoldTerms hold) {
+    return account.changeDueAtMs() < holds.endOf(hold, nowMs)
+        && account.limitSet().hasUnpooled()
+        && !Details.partyOf(hold.details()).isNone();
+  }
+
+  /** For an end that must wait: whether more than other holds' ends is in its way. */
   public boolean awaitsAnEvent(HoldTerms hold, @Nullable Cost work) {
     Ask end = askToEnd(hold, work);
     return followsAnEvent(end, end.timeMs(), end.endsByMs() - 1) || awaitsItsWallet(end);

@@ -97,6 +97,36 @@ class DueOrderTest {
     assertThat(left()).isEqualTo(Map.of("rollover", 200L));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void workIsNotRefusedForWantOfALimitThatIsDue(int ways) {
+    begin("plain", ways);
+    schedule("small", START_MS + HOUR_MS);
+    stream("held", 30, 0, START_MS + HOUR_MS);
+    decided(rig, new Request.DeleteLimit(SHOP, "tokens", null, 0));
+    rig.skipTo(START_MS + HOUR_MS);
+    List.copyOf(rig.ranges).forEach(range -> range.changeLeader(true));
+    assertThat(decided(rig, Decide.record(SHOP, rig.keyIn(ways - 1), tokens(70))).status())
+        .isEqualTo(Status.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aChangeThatHasWaitedSinceFormat6KeepsItsPlace(int ways) {
+    rig = new Rig(6);
+    begin("plain", ways);
+    schedule("prepaid", START_MS + 5 * MINUTE_MS);
+    IntStream.range(0, 5).forEach(_ -> rig.charge(rig.keyIn(ways - 1), 10));
+    stream(rig.keyIn(ways - 1), 10, 15, START_MS + 6 * MINUTE_MS);
+    rig.clusterFormat = 7;
+    rig.ranges.getFirst().frozen = true;
+    rig.skipTo(START_MS + 7 * MINUTE_MS);
+    rig.passWithoutRest(1_000);
+    rig.ranges.getFirst().frozen = false;
+    beDownUntil(START_MS + 8 * MINUTE_MS);
+    assertThat(rowAt(START_MS)).extracting("used", "overage").containsExactly(60L, 5L);
+  }
+
   @Test
   void noHolderSpendsTheFormerPlanOnceTheChangeIsDue() {
     begin("plain", 4);

@@ -91,7 +91,7 @@ public record DueOrder(Account account) {
       to.addAll(rivalsOf(live.id()));
     }
     if (live != null
-        && live.spec().takesGrants()
+        && live.spec().keepsWork()
         && (!stays || (put != null && put.size() < live.size()))
         && account.hasPeriod(live.id(), timeMs)
         && account.peek(live.id(), timeMs).period().contains(timeMs - 1)) {

@@ -132,6 +132,8 @@ final class EndedHoldAttempt extends KeyAttempt {
             : PartyBudgets.uncountedMeter(limitSet(), Details.partyOf(details), excess);
     if (mayHaveLostRecordsSince(lastStoredMs())) {
       replyInTurn(ADDITIONS_LOST);
+    } else if (uncapped != null && awaitsAChange()) {
+      refuse(CHANGE_IS_DUE);
     } else if (uncapped != null) {
       replyInTurn(Replies.noLimit(uncapped));
     } else if (!term.time().isKnown()) {

@@ -147,8 +147,7 @@ public final class HoldSweeper {
   /** An account from format 6 or a backup announces its order once an event is due. */
   private boolean awaitsAnnouncement(Account account) {
     return !account.keepsOrder()
-        && account.isHome()
-        && account.dueAtMs() <= time.nowMs()
+        && account.limitSet().settings().dueAtMs() <= time.nowMs()
         && node.usesFormat7()
         && (!account.order().isAnnounced() || (account.hasCredit() && !account.isShared()));
   }
