@@ -186,7 +186,9 @@ class DenialWaitsTest {
   void goesByTheRoomThatHomeForesees() {
     usage = List.of(limit(10, 10, 0, 10, MINUTE));
     ahead =
-        List.of(new RoomAhead("l", "t", NOW + MINUTE, 2), new RoomAhead("l", "t", NOW + MONTH, 30));
+        List.of(
+            new RoomAhead("brief", "t", NOW + MINUTE, 2),
+            new RoomAhead("brief", "t", NOW + MONTH, 30));
     assertThat(waitFor(2)).hasValue(MINUTE);
     assertThat(waitFor(3)).hasValue(MONTH);
     assertThat(waitFor(31)).isEmpty();
@@ -230,7 +232,8 @@ class DenialWaitsTest {
   }
 
   private static LimitUsage limit(long size, long used, long held, long next, long endsInMs) {
-    return new LimitUsage("l", "t", size, used, held, next, 1, NOW + endsInMs, false, false, 0);
+    String name = endsInMs == MINUTE ? "brief" : "l";
+    return new LimitUsage(name, "t", size, used, held, next, 1, NOW + endsInMs, false, false, 0);
   }
 
   private static Answer.OpenHold hold(long amount, long expiresInMs) {

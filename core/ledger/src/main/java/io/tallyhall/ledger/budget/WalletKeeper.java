@@ -192,7 +192,7 @@ public final class WalletKeeper {
 
   /** For a current budget that has only its size. All its usage so far is the open span. */
   void goOnWith(Limit limit, Allotment pool) {
-    Terms terms = termsOf(limit, pool, pool.pool().size());
+    Terms terms = termsOf(limit, pool.period(), pool.pool().size());
     wallet.enter(terms, null, purse.nextSpan());
     requireCount();
     if (!pool.talliedUsage().equals(Usage.NONE)) {
@@ -203,15 +203,15 @@ public final class WalletKeeper {
   }
 
   void enter(Limit limit, Allotment pool, long size, @Nullable CounterKey predecessor) {
-    Terms terms = termsOf(limit, pool, size);
+    Terms terms = termsOf(limit, pool.period(), size);
     wallet.enter(terms, predecessor, purse.nextSpan());
     conform(terms.key(), size);
     publish();
   }
 
-  private Terms termsOf(Limit limit, Allotment pool, long size) {
-    boolean soft = home.kind(limit.id()).isSoft();
-    return new Terms(limit.id(), pool.period(), size, soft, limit.spec().extras().rollover());
+  public static Terms termsOf(Limit limit, Period period, long size) {
+    boolean soft = LimitKind.of(limit.spec()).isSoft();
+    return new Terms(limit.id(), period, size, soft, limit.spec().extras().rollover());
   }
 
   /** Packs the periods that it is done with. */

@@ -5,6 +5,7 @@ import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.RoomAhead;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.WalletKeeper;
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
@@ -75,7 +76,8 @@ final class RoomOutlook {
       return IdleWallet.copyOf(own, row.used() + row.overage());
     }
     Wallet wallet = new Wallet();
-    Terms terms = termsOf(live, new Period(row.periodStartMs(), row.periodEndMs()));
+    Terms terms =
+        WalletKeeper.termsOf(live, new Period(row.periodStartMs(), row.periodEndMs()), live.size());
     wallet.enter(terms, null, wallet.leastNextSpan());
     long work = Math.max(0, live.size() - row.room() - row.held());
     wallet.count(terms.key(), Long.MAX_VALUE, new Usage(work, 0, 0), wallet.leastNextSpan());
@@ -135,10 +137,10 @@ final class RoomOutlook {
     if (period == null) {
       return false;
     }
-    Terms terms = termsOf(limit, period);
+    Terms terms = WalletKeeper.termsOf(limit, period, limit.size());
     wallet.enter(terms, predecessor, wallet.spanNumber() + 1);
     ahead.add(
-        limit.spec().soft()
+        terms.soft()
             ? RoomAhead.unbounded(limit.name(), limit.spec().meter(), atMs)
             : new RoomAhead(limit.name(), limit.spec().meter(), atMs, wallet.room(terms.key())));
     return true;
@@ -146,10 +148,5 @@ final class RoomOutlook {
 
   private void giveUp(Limit limit, long fromMs) {
     ahead.add(RoomAhead.unbounded(limit.name(), limit.spec().meter(), fromMs));
-  }
-
-  private static Terms termsOf(Limit limit, Period period) {
-    return new Terms(
-        limit.id(), period, limit.size(), limit.spec().soft(), limit.spec().extras().rollover());
   }
 }
