@@ -62,11 +62,13 @@ public final class PartyRefunds {
         .toList();
   }
 
-  /** The limit that stands in that one's place and shares its size, or else that one. */
+  /** Of the limits that share that one's size, the one that stood then, or else the latest. */
   private static Limit heirAt(LimitSet limitSet, Limit met, long timeMs) {
     return limitSet.namesakes(met.name()).stream()
-        .filter(it -> it.wasLiveAt(timeMs) && it.spec().sharesItsSizeWith(met.spec()))
-        .max(Comparator.comparingLong(Limit::version))
+        .filter(it -> it.createdAtMs() <= timeMs && it.spec().sharesItsSizeWith(met.spec()))
+        .max(
+            Comparator.comparing((Limit it) -> it.wasLiveAt(timeMs))
+                .thenComparingLong(Limit::version))
         .orElse(met);
   }
 
