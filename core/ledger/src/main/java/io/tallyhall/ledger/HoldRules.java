@@ -169,8 +169,9 @@ final class HoldRules {
   /** All or none, on the limits and in the periods that admitted it. */
   private Outcome grow(HoldTerms hold, Cost size, Proof proof) {
     Account account = withPeriodsOf(hold);
+    Cost growing = ledger.usesFormat7() ? size.beyond(hold.cost()).withoutZeros() : hold.cost();
     if (account.limitSet().isSuspended()
-        || !hold.countsAgainstAll(account.limitSet().limitsOn(hold.cost()))) {
+        || !hold.countsAgainstAll(account.limitSet().limitsOn(growing))) {
       // Growth is new room, which must not pass by a limit that was put since.
       return Outcome.Plain.NOT_GROWN;
     }

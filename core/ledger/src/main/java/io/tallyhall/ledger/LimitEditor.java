@@ -68,7 +68,7 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     long nowMs = ledger.timeMs();
     WalletKeeper keeper = WalletKeeper.of(account, limit, ledger.entryTimeMs());
     if (keeper == null && (!ledger.usesFormat7() || limit.spec().extras().rollover() == 0)) {
-      account.caps().resize(limit, current, rule, nowMs);
+      account.caps().resize(limit, current, rule, ChangeRule.of(ledger.usesFormat7()), nowMs);
       if (ledger.usesFormat7()
           && limit.spec().takesGrants()
           && account.peek(limit.id(), nowMs).pool().falls()) {

@@ -281,6 +281,21 @@ class ReportTest {
     assertUsage(0, 0, 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 7, true", "4, 7, true", "1, 6, false"})
+  void aHoldGrowsOnOneMeterAfterItsOtherHasLostItsLimit(int ways, int format, boolean grows) {
+    rig = Rig.withLimit(1_000, ways, format);
+    rig.put("images", 10);
+    key = rig.keyIn(ways - 1);
+    rig.ask(Decide.reserve(SHOP, key, both(1, 10), 60_000));
+    rig.ask(new Request.DeleteLimit(SHOP, "images", null, 0));
+    Decide report = Decide.report(SHOP, key, both(1, 10), 60_000);
+    assertThat(List.of(both(2, 500), tokens(1_001), tokens(500)))
+        .map(size -> ((Answer.Reported) rig.ask(report.growingTo(size))).grown())
+        .containsExactly(false, false, grows);
+    assertUsage(0, grows ? 500 : 10, 0);
+  }
+
   @Test
   @ExpectedToFail("A hold has one size on all the limits that admitted it, deleted or not")
   void aDeletedLimitStopsNoGrowth() {

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.PlanLimit;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
@@ -14,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 public record Caps(Account account) {
 
   /** Gives the limit's size to its {@code current} period, and to any that is funded ahead. */
-  public void resize(Limit limit, Period current, ResizeRule rule, long nowMs) {
+  public void resize(Limit limit, Period current, ResizeRule rule, ChangeRule format, long nowMs) {
     raiseRoom(
-        account.limitSet().resizedIn(limit, current, nowMs),
+        account.limitSet().resizedIn(limit, current, format, nowMs),
         current,
         nowMs,
         pool -> {

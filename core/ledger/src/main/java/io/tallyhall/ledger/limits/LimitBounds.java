@@ -34,7 +34,8 @@ public final class LimitBounds {
   /** Cluster format 6 refuses no cut. It makes room by forgetting the oldest. */
   public static Limit withRoomInFormat6(
       LimitSet limitSet, Limit limit, Period current, long nowMs) {
-    return peaksAfter(limitSet, limit, current, nowMs) > Peak.FORMAT_6_MOST
+    return peaksOf(limitSet.resizedIn(limit, current, ChangeRule.FORMAT_6, nowMs))
+            > Peak.FORMAT_6_MOST
         ? limit.with(requireNonNull(limit.sizes()).withoutOldestPeak())
         : limit;
   }
@@ -42,8 +43,8 @@ public final class LimitBounds {
   /** Why the set cannot take that PUT in that period, or null. */
   public @Nullable String refusal(PlanLimit put, Period current, long nowMs) {
     Limit same = limitSet.find(put.name(), put.spec());
-    if (same != null
-        && peaksAfter(limitSet, same.changed(put.size(), true), current, nowMs) > Peak.MOST) {
+    Limit next = limitSet.afterPut(put, ChangeRule.FORMAT_7, nowMs);
+    if (peaksOf(limitSet.resizedIn(next, current, ChangeRule.FORMAT_7, nowMs)) > Peak.MOST) {
       return "a limit for each subject or member may be cut "
           + Peak.MOST
           + " times in a row within two periods";
@@ -62,8 +63,8 @@ public final class LimitBounds {
     return hasRoomForLinks ? null : put.name() + " has been replaced in too many recent periods";
   }
 
-  private static int peaksAfter(LimitSet limitSet, Limit limit, Period current, long nowMs) {
-    Sizes sizes = limitSet.resizedIn(limit, current, nowMs).sizes();
+  private static int peaksOf(Limit limit) {
+    Sizes sizes = limit.sizes();
     return sizes == null ? 0 : sizes.peaks().size();
   }
 }

@@ -1,7 +1,5 @@
 package io.tallyhall.ledger.limits;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.List;
@@ -48,21 +46,12 @@ public record Sizes(
     return stint.equals(lineage) ? this : of(stint, size);
   }
 
-  /** As that version of the limit leaves it, which is put in that period. */
-  Sizes putAs(Limit limit, Period current, long nowMs) {
-    List<Peak> kept = requireNonNull(limit.sizes()).peaks;
-    List<Peak> next =
-        limit.size() < size
-            ? new Peak(size, current.endMs(), limit.version(), lineage.firstVersion(), nowMs)
-                .after(kept, current.startMs())
-            : kept;
-    return new Sizes(lineage, size, fromMs, earlier, earlierLineage, next)
-        .resized(limit.size(), current.startMs());
+  Sizes withPeaks(List<Peak> others) {
+    return new Sizes(lineage, size, fromMs, earlier, earlierLineage, others);
   }
 
   Sizes withoutOldestPeak() {
-    return new Sizes(
-        lineage, size, fromMs, earlier, earlierLineage, peaks.subList(1, peaks.size()));
+    return withPeaks(peaks.subList(1, peaks.size()));
   }
 
   Sizes ofLineage(Lineage other) {

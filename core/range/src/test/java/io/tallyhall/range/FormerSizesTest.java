@@ -3,7 +3,6 @@ package io.tallyhall.range;
 import static io.tallyhall.range.Rig.SHOP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
@@ -15,16 +14,18 @@ import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What limits that were cut, replaced or deleted leave behind. */
-class FormerLimitsTest {
+/** A size repays a subject's overage only if both existed at the same time. */
+class FormerSizesTest {
   private static final LimitSpec HARD =
       LimitSpec.of("tokens", PeriodKind.MONTH).withPer(Per.SUBJECT);
   private static final LimitSpec SOFT = HARD.withSoft(true);
@@ -32,36 +33,59 @@ class FormerLimitsTest {
 
   private final Rig rig = new Rig();
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReturningLimitsFormerSizeRepaysNoLaterOverage(boolean deletesFirst) {
+    put(HARD, 1_300);
+    put(SOFT, 0);
+    record(700);
+    if (deletesFirst) {
+      rig.ask(new Request.DeleteLimit(SHOP, "each", null, 0));
+    }
+    put(HARD, 600);
+    assertThat(usedAndOverage()).containsExactly(600L, 100L);
+  }
+
   @Test
-  @ExpectedToFail("A limit remembers only its own former sizes")
-  void theSizeOfALimitThatStoodInHasRepaidOverage() {
+  void itHasRepaidEarlierOverage() {
     put(SOFT, 0);
     record(700);
     put(HARD, 1_300);
     put(SOFT, 0);
+    put(HARD, 600);
     assertThat(usedAndOverage()).containsExactly(700L, 0L);
   }
 
-  @Test
-  @ExpectedToFail("Its period never ends, so its cuts are never forgotten")
-  void aSlidingLimitMayBeCutAnyNumberOfTimes() {
-    LimitSpec spec = LimitSpec.of("t", PeriodKind.SECOND).withPer(Per.SUBJECT).withSliding(true);
+  @ParameterizedTest
+  @ValueSource(longs = {1_300, 0})
+  void soHaveTheSizesOfTheLimitThatStoodInForIt(long lastSize) {
+    put(SOFT, 0);
+    record(700);
+    put(HARD, 1_300);
+    put(HARD, lastSize);
+    put(SOFT, 0);
+    assertThat(usedAndOverage()).containsExactly(700L, 0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SECOND, true", "CONCURRENT, false"})
+  void aLimitThatHasNoOverageMayBeCutAnyNumberOfTimes(PeriodKind period, boolean sliding) {
+    LimitSpec spec = LimitSpec.of("tokens", period).withPer(Per.SUBJECT).withSliding(sliding);
     for (long size = 300; size > 0; size--) {
       assertThat(rig.ask(new Request.PutLimit(SHOP, "each", spec, size, null, 0)).status())
           .isEqualTo(Status.OK);
     }
+    rig.assertSound();
   }
 
   @Test
-  @ExpectedToFail("Growth needs a live limit on every meter of the hold")
-  void aHoldGrowsAfterItsOtherMeterHasLostItsLimit() {
-    rig.put("tokens", 1_000);
-    rig.put("images", 10);
-    Amounts both = Amounts.of(Map.of("images", 1L, "tokens", 10L));
-    rig.ask(Request.Decide.reserve(SHOP, "k", both, 60_000));
-    rig.ask(new Request.DeleteLimit(SHOP, "images", null, 0));
-    var report = Request.Decide.report(SHOP, "k", both, 60_000).growingTo(Rig.tokens(500));
-    assertThat(((Answer.Reported) rig.ask(report)).grown()).isTrue();
+  void anOverrideEndsWithADeletionInTheMillisecondOfTheNextPut() {
+    put(HARD, 0);
+    rig.ask(new SetOverride(SHOP, ANN, "each", 900L, 0));
+    rig.ask(new Request.DeleteLimit(SHOP, "each", null, 0));
+    rig.ask(new Request.PutLimit(SHOP, "each", SOFT, 600, null, 0));
+    record(700);
+    assertThat(usedAndOverage()).containsExactly(600L, 100L);
   }
 
   private void record(long amount) {

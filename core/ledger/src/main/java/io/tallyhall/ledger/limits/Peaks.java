@@ -1,0 +1,63 @@
+package io.tallyhall.ledger.limits;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Works out which former sizes a limit for each subject or member must remember.
+ *
+ * @param put the limit's next version, which is not in the set yet
+ */
+record Peaks(LimitSet limitSet, Limit put, Period current, long nowMs) {
+  List<Peak> by(ChangeRule rule) {
+    if (rule == ChangeRule.FORMAT_7 && !put.spec().keepsWork()) {
+      // It has no overage to repay.
+      return List.of();
+    }
+    Limit predecessor =
+        rule == ChangeRule.FORMAT_7 ? rule.predecessorOf(put.terms(), limitSet) : null;
+    List<Peak> ended = new ArrayList<>();
+    if (put.id() < limitSet.limits().size()) {
+      Limit own = limitSet.limit(put.id());
+      ended.add(
+          predecessor == null
+              ? sizeOf(own, put.version(), nowMs)
+              : sizeOf(own, own.version(), deletedAtMs(own)));
+    }
+    if (predecessor != null) {
+      ended.addAll(inheritedFrom(predecessor));
+    }
+    ended.removeIf(peak -> peak.size() <= put.size());
+    List<Peak> kept = requireNonNull(put.sizes()).peaks();
+    for (Peak peak : ended.stream().sorted(Comparator.comparingLong(Peak::cutIn)).toList()) {
+      kept = peak.after(kept, current.startMs());
+    }
+    return kept;
+  }
+
+  /** A counter that nobody visited has stayed here, and has missed all of that limit's sizes. */
+  private List<Peak> inheritedFrom(Limit predecessor) {
+    List<Peak> peaks = new ArrayList<>();
+    for (Peak it : requireNonNull(predecessor.sizes()).peaks()) {
+      if (it.periodEndMs() > nowMs) {
+        peaks.add(
+            new Peak(it.size(), current.endMs(), it.cutIn(), it.lineageBegunIn(), it.cutAtMs()));
+      }
+    }
+    peaks.add(
+        sizeOf(predecessor, predecessor.live() ? put.version() : predecessor.version(), nowMs));
+    return peaks;
+  }
+
+  private static long deletedAtMs(Limit limit) {
+    return limit.pauses().isOngoing() ? limit.pauses().spans().getLast().startMs() : 0;
+  }
+
+  private Peak sizeOf(Limit limit, long cutIn, long cutAtMs) {
+    Sizes sizes = requireNonNull(limit.sizes());
+    return new Peak(sizes.size(), current.endMs(), cutIn, sizes.lineage().firstVersion(), cutAtMs);
+  }
+}

@@ -1,0 +1,23 @@
+# A change of plan stopped streams that fitted
+
+**Found by** a model that tested this round's fixes on real processes.
+
+**How it showed.** A report got `"grown": false`, though a reserve of the extra room was allowed. In one case the new plan had dropped another meter of the hold. In the other it had dropped a daily cap.
+
+**Cause.** Growth needed a live limit on every meter of the hold, even on those that did not grow. And a deleted limit still judges the growth of the holds that it admitted.
+
+**Fix.** From format 7, only the meters that grow need live limits.
+
+**The second case is open.** A hold has one size on all its limits, and its work is billed on all of them. None of these ways was built:
+
+| Way | What it needs |
+|---|---|
+| The growth passes the deleted limit by. | A size for each limit. A commit within the hold would then have a shortfall and overage there. |
+| The hold leaves the deleted limit. | A claim that settles one line. Refunds, restores and the audits find a key's limits by its time, so its record must list them instead. |
+| The deleted limit's cap rises. | Budget that neither its size nor a grant pays, which wallets and the audits rule out. |
+
+The second gives the right bill. Until then, raise such a limit in place of deleting it.
+
+**Cost.** None.
+
+**Tests.** `ReportTest.aHoldGrowsOnOneMeterAfterItsOtherHasLostItsLimit`. `aDeletedLimitStopsNoGrowth` is expected to fail.
