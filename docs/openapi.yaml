@@ -2143,6 +2143,16 @@ components:
       properties:
         status: { enum: [ok] }
         workspaces: { type: array, items: { $ref: "#/components/schemas/Text" } }
+        purged_periods:
+          description: When periods of purged workspaces may have ended.
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [ended_from, ended_through]
+            properties:
+              ended_from: { $ref: "#/components/schemas/Instant" }
+              ended_through: { $ref: "#/components/schemas/Instant" }
         as_of: { $ref: "#/components/schemas/Instant" }
         next_cursor: { $ref: "#/components/schemas/Cursor" }
     Hold:

@@ -319,8 +319,13 @@ public sealed interface Answer {
   record Holds(List<OpenHold> holds, @Nullable Position next) implements Ok {}
 
   /** A page, possibly empty; {@code next} is where to go on, or null at the end. */
-  record Workspaces(List<String> names, List<String> deleted, @Nullable Position next)
+  record Workspaces(
+      List<String> names, List<String> deleted, @Nullable Position next, List<PurgedSpan> purged)
       implements Ok {
+    public Workspaces(List<String> names, List<String> deleted, @Nullable Position next) {
+      this(names, deleted, next, List.of());
+    }
+
     public Workspaces(List<String> names, @Nullable Position next) {
       this(names, List.of(), next);
     }

@@ -729,7 +729,11 @@ public sealed interface Request {
   }
 
   /** One range's workspaces from {@code position} on; answered by {@link Answer.Workspaces}. */
-  record ListWorkspaces(Position position, int max) implements Request {
+  record ListWorkspaces(Position position, int max, boolean withPurged) implements Request {
+    public ListWorkspaces(Position position, int max) {
+      this(position, max, false);
+    }
+
     public ListWorkspaces {
       Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE);
     }

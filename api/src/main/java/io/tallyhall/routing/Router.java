@@ -135,6 +135,10 @@ public final class Router {
           listener,
           () ->
               attempt(change.withDefaults(), change.position(), timeoutMs, listener, mayBeRelayed));
+    } else if (request instanceof Request.ListWorkspaces list && list.withPurged()) {
+      var plain = new Request.ListWorkspaces(list.position(), list.max());
+      return new OlderNodeFallback(
+          listener, () -> attempt(plain, list.position(), timeoutMs, listener, mayBeRelayed));
     }
     return listener;
   }

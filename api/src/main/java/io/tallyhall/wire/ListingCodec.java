@@ -3,9 +3,11 @@ package io.tallyhall.wire;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.PurgedSpan;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The listings that are read a range at a time. */
@@ -16,6 +18,7 @@ final class ListingCodec implements FeatureCodec {
   private static final int READ_ALLOTMENTS = 22;
   private static final int LIST_WORKSPACES = 23;
   private static final int LIST_HOLDS_WITH_LIMITS = 27;
+  private static final int LIST_WORKSPACES_WITH_PURGED = 73;
 
   // The tags of answers.
   private static final int HOLDS = 13;
@@ -23,6 +26,7 @@ final class ListingCodec implements FeatureCodec {
   private static final int ALLOTMENTS = 15;
   private static final int HOLDS_WITH_LIMITS = 20;
   private static final int WORKSPACES_WITH_DELETED = 39;
+  private static final int WORKSPACES_WITH_PURGED = 73;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
@@ -34,7 +38,7 @@ final class ListingCodec implements FeatureCodec {
     } else if (request instanceof Request.ReadAllotments r) {
       r.position().write(out.u8(READ_ALLOTMENTS).string(r.workspace()));
     } else if (request instanceof Request.ListWorkspaces r) {
-      r.position().write(out.u8(LIST_WORKSPACES));
+      r.position().write(out.u8(r.withPurged() ? LIST_WORKSPACES_WITH_PURGED : LIST_WORKSPACES));
       out.varint(r.max());
     } else {
       return false;
@@ -52,8 +56,9 @@ final class ListingCodec implements FeatureCodec {
               in.upTo(Integer.MAX_VALUE),
               tag != LIST_HOLDS);
       case READ_ALLOTMENTS -> new Request.ReadAllotments(Fields.readText(in), Position.read(in));
-      case LIST_WORKSPACES ->
-          new Request.ListWorkspaces(Position.read(in), in.upTo(Integer.MAX_VALUE));
+      case LIST_WORKSPACES, LIST_WORKSPACES_WITH_PURGED ->
+          new Request.ListWorkspaces(
+              Position.read(in), in.upTo(Integer.MAX_VALUE), tag != LIST_WORKSPACES);
       default -> null;
     };
   }
@@ -64,13 +69,13 @@ final class ListingCodec implements FeatureCodec {
       boolean withLimits = !a.holds().isEmpty() && a.holds().get(0).limits() != null;
       out.u8(withLimits ? HOLDS_WITH_LIMITS : HOLDS).list(a.holds(), ListingCodec::writeOpenHold);
       out.optional(a.next(), Position::write);
+    } else if (answer instanceof Answer.Workspaces a && !a.purged().isEmpty()) {
+      writeWithDeleted(a, out.u8(WORKSPACES_WITH_PURGED));
+      out.list(a.purged(), PurgedSpan::write);
     } else if (answer instanceof Answer.Workspaces a
         && version > Hello.OLDEST_VERSION
         && !a.deleted().isEmpty()) {
-      out.u8(WORKSPACES_WITH_DELETED)
-          .list(a.names(), Fields::writeString)
-          .list(a.deleted(), Fields::writeString)
-          .optional(a.next(), Position::write);
+      writeWithDeleted(a, out.u8(WORKSPACES_WITH_DELETED));
     } else if (answer instanceof Answer.Workspaces a) {
       out.u8(WORKSPACES).list(a.withDeleted(), Fields::writeString);
       out.optional(a.next(), Position::write);
@@ -91,11 +96,12 @@ final class ListingCodec implements FeatureCodec {
       case HOLDS_WITH_LIMITS -> readHolds(in, true);
       case WORKSPACES ->
           new Answer.Workspaces(in.list(ByteReader::string), in.optional(Position::read));
-      case WORKSPACES_WITH_DELETED ->
+      case WORKSPACES_WITH_DELETED, WORKSPACES_WITH_PURGED ->
           new Answer.Workspaces(
               in.list(ByteReader::string),
               in.list(ByteReader::string),
-              in.optional(Position::read));
+              in.optional(Position::read),
+              tag == WORKSPACES_WITH_PURGED ? in.list(PurgedSpan::read) : List.of());
       case ALLOTMENTS ->
           new Answer.Allotments(
               in.varint(),
@@ -103,6 +109,12 @@ final class ListingCodec implements FeatureCodec {
               in.optional(Position::read));
       default -> null;
     };
+  }
+
+  private static void writeWithDeleted(Answer.Workspaces page, ByteWriter out) {
+    out.list(page.names(), Fields::writeString)
+        .list(page.deleted(), Fields::writeString)
+        .optional(page.next(), Position::write);
   }
 
   private static void writeOpenHold(Answer.OpenHold hold, ByteWriter out) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,10 @@ final class Api {
 
   /** Every item of a paged list. */
   List<JsonNode> getAll(String path, String field) throws IOException {
+    return getAll(path, field, _ -> {});
+  }
+
+  List<JsonNode> getAll(String path, String field, Consumer<JsonNode> pages) throws IOException {
     List<JsonNode> items = new ArrayList<>();
     String query = (path.contains("?") ? "&" : "?") + "page_size=" + Rules.MAX_PAGE;
     for (String from = ""; ; ) {
@@ -102,6 +107,7 @@ final class Api {
       if (!page.path(field).isArray()) {
         throw new IOException("the answer has no " + field + "; is --url a Tallyhall node?");
       }
+      pages.accept(page);
       page.path(field).forEach(items::add);
       if (!page.hasNonNull("next_cursor")) {
         return items;

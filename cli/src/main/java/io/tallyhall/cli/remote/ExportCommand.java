@@ -70,6 +70,12 @@ public final class ExportCommand extends RemoteCommand {
   @Option(names = "--require-final", description = "Fail if any figure could still change.")
   boolean requireFinal;
 
+  @Option(
+      names = "--skip-purged",
+      description = "Go on although purged workspaces had periods that belong in the export.")
+  boolean skipPurged;
+
+  private boolean lacksPurged;
   private List<UsageRow> exported = List.of();
 
   @Override
@@ -97,14 +103,37 @@ public final class ExportCommand extends RemoteCommand {
   }
 
   private List<String> workspaces(Api api) throws IOException {
-    return onlyFile == null ? withDeleted(api) : SetAside.read(onlyFile, exportedTime());
+    if (onlyFile != null) {
+      return SetAside.read(onlyFile, exportedTime());
+    }
+    List<String> all = withDeleted(api);
+    if (lacksPurged && !skipPurged && (requireFinal || !endedBetween.isEmpty())) {
+      throw new IOException(
+          "the export may lack usage of purged workspaces. Invoice them from an earlier export or a backup, and add --skip-purged to export the others");
+    } else if (lacksPurged) {
+      err().println("purged workspaces are left out");
+    }
+    return all;
+  }
+
+  /** Only the ends of those periods are known, so any that ended later may have held --at. */
+  private void notePurged(JsonNode page) {
+    for (JsonNode span : page.path("purged_periods")) {
+      Instant from = Instant.parse(span.path("ended_from").asText());
+      Instant through = Instant.parse(span.path("ended_through").asText());
+      lacksPurged |=
+          endedBetween.isEmpty()
+              ? through.isAfter(Objects.requireNonNullElseGet(at, Instant::now))
+              : from.isBefore(endedBetween.getLast()) && !through.isBefore(endedBetween.getFirst());
+    }
   }
 
   /** A deleted workspace's last period must still be invoiced. */
-  private static List<String> withDeleted(Api api) throws IOException {
+  private List<String> withDeleted(Api api) throws IOException {
     List<JsonNode> all =
         Api.unless(
-            () -> api.getAll("/v1/workspaces?include_deleted=true", "workspaces"), "invalid");
+            () -> api.getAll("/v1/workspaces?include_deleted=true", "workspaces", this::notePurged),
+            "invalid");
     // A node of 0.5.0 refuses that, and its cluster can have deleted none.
     return all == null
         ? WorkspaceCommands.Workspaces.list(api)

@@ -101,7 +101,11 @@ final class RestoreRig {
 
   /** A rig around a new cluster that has this backup, and nothing of any log. */
   RestoreRig restoredInto(int nodes) throws IOException {
-    MemoryAccess copy = new MemoryAccess(nodes, 3, source.millis());
+    return restoredInto(nodes, 0);
+  }
+
+  RestoreRig restoredInto(int nodes, long laterMs) throws IOException {
+    MemoryAccess copy = new MemoryAccess(nodes, 3, source.millis() + laterMs);
     restore(copy, Restore.Options.ONLY_THE_BACKUP);
     return new RestoreRig(copy);
   }

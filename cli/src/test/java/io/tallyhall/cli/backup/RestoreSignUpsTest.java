@@ -2,12 +2,14 @@ package io.tallyhall.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanView;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadPlans;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
@@ -168,6 +170,27 @@ class RestoreSignUpsTest extends LoggedCluster {
 
     assertThat(restore(logs()).ask(new Request.ListLimits("acme")).status())
         .isEqualTo(Status.NOT_FOUND);
+  }
+
+  @Test
+  void aRestoredClusterKnowsWhichInvoicesLackAPurgedWorkspace() throws IOException {
+    source.ask(put(PeriodKind.MONTH, 100));
+    spend(Op.CHARGE, 70);
+    source.ask(WorkspaceChange.delete("acme", true, 0));
+    rig.backUp(false);
+    var later = rig.restoredInto(3, Duration.ofDays(90).toMillis());
+    Request list = new Request.ListWorkspaces(Position.home("acme"), 1, true);
+    later.source.await(
+        "the purge",
+        () -> later.source.ask(list) instanceof Answer.Workspaces it && !it.purged().isEmpty());
+    later.backUp(false);
+
+    assertThat(later.restoredInto(3).source.ask(list))
+        .isInstanceOfSatisfying(
+            Answer.Workspaces.class,
+            it ->
+                assertThat(it.purged())
+                    .isEqualTo(((Answer.Workspaces) later.source.ask(list)).purged()));
   }
 
   private void assertSameBills(MemoryAccess copy, int limits) {

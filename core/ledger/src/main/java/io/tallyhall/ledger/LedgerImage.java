@@ -40,7 +40,8 @@ public final class LedgerImage {
     HISTORY,
     PLAN,
     LATE_ROW,
-    LOSS_MARK;
+    LOSS_MARK,
+    PURGED_PERIODS;
 
     private LedgerPart<?> partOf(Ledger ledger) {
       return switch (this) {
@@ -48,6 +49,7 @@ public final class LedgerImage {
         case HOLD, WAITING_COMMIT -> ledger.holds();
         case PENDING_CLAIMS, VERDICTS, LATE_ROW -> ledger.claims();
         case LOSS_MARK -> ledger.lossMark();
+        case PURGED_PERIODS -> ledger.purgedPeriods();
         case PLAN -> ledger.plans();
         case HISTORY -> ledger.histories();
         case SUBJECT -> ledger.subjects();

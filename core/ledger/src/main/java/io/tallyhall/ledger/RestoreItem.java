@@ -2,6 +2,7 @@ package io.tallyhall.ledger;
 
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.PurgedSpan;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -82,6 +83,9 @@ public sealed interface RestoreItem {
           Position.read(in), in.string(), in.upTo(Integer.MAX_VALUE - 1), in.bool(), in.bytes());
     }
   }
+
+  /** From cluster format 7. */
+  record OfPurgedPeriods(Position position, PurgedSpan span) implements RestoreItem {}
 
   /** A workspace's limits. Only older logs have this, and its periods, debts and alerts. */
   record OfAccount(Position position, String workspace, LimitSet limitSet, List<PastChange> changes)
@@ -238,7 +242,8 @@ public sealed interface RestoreItem {
     SUBJECT,
     PLAN,
     ALERTS,
-    ACCOUNT_PIECE
+    ACCOUNT_PIECE,
+    PURGED_PERIODS
   }
 
   default void write(ByteWriter out) {
@@ -276,6 +281,10 @@ public sealed interface RestoreItem {
         out.u8(Kind.ALERTS.ordinal()).string(item.workspace);
         item.alerts.write(() -> out);
       }
+      case OfPurgedPeriods item -> {
+        item.position.write(out.u8(Kind.PURGED_PERIODS.ordinal()));
+        item.span.write(out);
+      }
       case OfLostKeys item -> item.keys.write(out.u8(Kind.LOST_KEYS.ordinal()));
     }
   }
@@ -302,6 +311,7 @@ public sealed interface RestoreItem {
       case ACCOUNT_PIECE -> OfAccountPiece.readFields(in);
       case PLAN -> OfPlan.readFields(in);
       case ALERTS -> new OfAlerts(in.string(), Alerts.read(() -> in));
+      case PURGED_PERIODS -> new OfPurgedPeriods(Position.read(in), PurgedSpan.read(in));
       case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));
     };
   }

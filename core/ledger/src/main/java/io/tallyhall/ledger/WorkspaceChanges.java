@@ -124,6 +124,9 @@ final class WorkspaceChanges {
     if (!transition.changesNothing()) {
       transition.deletes().forEach(name -> editor().delete(name));
       transition.puts().forEach(put -> put(put, transition.continuedBy(put)));
+      if (ledger.usesFormat7() && transition.settings().life().isForgotten()) {
+        ledger.purgedPeriods().note(account, nowMs);
+      }
       edit().define(transition.settings());
       unsettled.forEach(this::endCut);
       if (transition.settings().life().isDeleted()) {

@@ -16,6 +16,7 @@ import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.PurgedSpan;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
@@ -35,7 +36,7 @@ class CustomerLifeTest {
   }
 
   private static Answer.Workspaces listed(Rig rig) {
-    return (Answer.Workspaces) rig.ask(new Request.ListWorkspaces(Position.MIN, 10));
+    return (Answer.Workspaces) rig.ask(new Request.ListWorkspaces(Position.MIN, 10, true));
   }
 
   private static void passHours(Rig rig, int hours) {
@@ -118,11 +119,14 @@ class CustomerLifeTest {
     passHours(rig, 24);
     assertThat(rig.ask(Request.Decide.lookup(SHOP, held)).status()).isEqualTo(Status.FOUND);
     assertThat(usedTokens(rig)).isEqualTo(70);
+    long endMs = ((Answer.Usage) rig.ask(ALL_USAGE)).limits().getFirst().periodEndMs();
+    assertThat(listed(rig).purged()).isEmpty();
     passHours(rig, 6);
 
     assertThat(rig.ask(ALL_USAGE).status()).isEqualTo(Status.NOT_FOUND);
     assertThat(rig.ask(Request.Decide.lookup(SHOP, held)).status()).isEqualTo(Status.NOT_FOUND);
     assertThat(listed(rig).withDeleted()).isEmpty();
+    assertThat(listed(rig).purged()).map(PurgedSpan::throughMs).containsExactly(endMs);
     assertThat(((RangeMachine) rig.ranges.getFirst().machine).accountsFootprint().periods())
         .isZero();
     assertThat(((RangeMachine) rig.ranges.getFirst().machine).accountsFootprint().accounts())

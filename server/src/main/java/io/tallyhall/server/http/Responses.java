@@ -52,9 +52,19 @@ final class Responses {
     return of(
         answer,
         json -> {
-          new AnswerJson(json).write(answer);
+          var fields = new AnswerJson(json);
+          fields.write(answer);
           if (nowMs != null) {
             json.writeStringField("as_of", Instant.ofEpochMilli(nowMs).toString());
+          }
+          if (answer instanceof Answer.Workspaces page && !page.purged().isEmpty()) {
+            fields.objects(
+                "purged_periods",
+                page.purged(),
+                span -> {
+                  fields.instant("ended_from", span.fromMs());
+                  fields.instant("ended_through", span.throughMs());
+                });
           }
         });
   }

@@ -5,12 +5,14 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.PurgedSpan;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.server.runtime.RunningNode;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -185,21 +187,33 @@ final class WorkspaceEndpoints {
     Position from = cursor(call, Position.MIN);
     Page<String> page = new Page<>(pageSize(call));
     boolean withDeleted = call.flagQuery("include_deleted", false);
-    node.readTime(call.thread(), nowMs -> fillWorkspaces(call, page, from, withDeleted, nowMs));
+    node.readTime(
+        call.thread(),
+        nowMs -> fillWorkspaces(call, page, new LinkedHashSet<>(), from, withDeleted, nowMs));
   }
 
   private static void fillWorkspaces(
-      HttpCall call, Page<String> page, Position from, boolean withDeleted, @Nullable Long nowMs) {
+      HttpCall call,
+      Page<String> page,
+      Set<PurgedSpan> purged,
+      Position from,
+      boolean withDeleted,
+      @Nullable Long nowMs) {
     call.ask(
-        new Request.ListWorkspaces(from, page.room()),
+        new Request.ListWorkspaces(from, page.room(), withDeleted),
         answer -> {
           if (!(answer instanceof Answer.Workspaces found)) {
             call.reply(Responses.of(answer));
-          } else if (page.takesMoreAfter(withDeleted ? found.withDeleted() : found.names())
+            return;
+          }
+          purged.addAll(found.purged());
+          if (page.takesMoreAfter(withDeleted ? found.withDeleted() : found.names())
               && found.next() != null) {
-            fillWorkspaces(call, page, found.next(), withDeleted, nowMs);
+            fillWorkspaces(call, page, purged, found.next(), withDeleted, nowMs);
           } else {
-            call.reply(Responses.asOf(new Answer.Workspaces(page.items(), found.next()), nowMs));
+            var all =
+                new Answer.Workspaces(page.items(), List.of(), found.next(), List.copyOf(purged));
+            call.reply(Responses.asOf(all, nowMs));
           }
         });
   }

@@ -119,6 +119,12 @@ public final class ImageMerger {
     List<RestoreItem> rows = addSubjects(image, used);
     List<RestoreItem> items = finishUpTo(used);
     items.addAll(rows);
+    // A list of workspaces visits only the ranges in which one can begin.
+    Position listed = used.first().firstOfWorkspace();
+    image
+        .purgedPeriods()
+        .spans()
+        .forEach(it -> items.add(new RestoreItem.OfPurgedPeriods(listed, it)));
     items.addAll(image.pinnedBindings().within(used));
     return items;
   }

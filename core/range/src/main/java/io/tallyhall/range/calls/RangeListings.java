@@ -72,7 +72,10 @@ public final class RangeListings {
                     account -> account.limitSet().settings().life().isDeleted(),
                     Collectors.mapping(Account::name, Collectors.toList())));
     return new Answer.Workspaces(
-        requireNonNull(byDeletion.get(false)), requireNonNull(byDeletion.get(true)), next);
+        requireNonNull(byDeletion.get(false)),
+        requireNonNull(byDeletion.get(true)),
+        next,
+        request.withPurged() ? ledger.purgedPeriods().spans() : List.of());
   }
 
   public static Answer holds(Ledger ledger, Request.ListHolds request) {
