@@ -383,7 +383,7 @@ public final class Server {
           tokens.update(shared, restoring);
           webhooks.update(shared.values());
         });
-    http.gateways.start();
+    http.gateways.start(node);
     log.info(
         "{} serves HTTP on {}, the binary protocol on {} and peers on {}, {} TLS",
         self.name(),

@@ -43,6 +43,7 @@ public final class Backlog {
   private final Queue<FollowUp> unwritten = new LinkedBlockingQueue<>();
   private final Queue<Path> finished = new ConcurrentLinkedQueue<>();
   private volatile long storedBytes;
+  private volatile long clockErrorMs;
   private boolean isDiskFailing;
   private boolean isClosed;
 
@@ -51,6 +52,15 @@ public final class Backlog {
     files = new FollowUpFiles(dataFolder.resolve(FOLDER));
     copies = new SpareCopies(files, finished::add);
     storedBytes = files.bytes();
+  }
+
+  /** A range judges a record's age by the cluster's time, and this machine's clock may be wrong. */
+  public void noteClusterTime(long nowMs) {
+    clockErrorMs = System.currentTimeMillis() - nowMs;
+  }
+
+  long nowMs() {
+    return System.currentTimeMillis() - clockErrorMs;
   }
 
   public long inMemory() {
@@ -150,7 +160,7 @@ public final class Backlog {
               }
             };
         open.add(batch.size());
-        batch.forEach(followUp -> taker.accept(followUp, ended));
+        batch.forEach(followUp -> taker.accept(followUp.resumedAt(nowMs()), ended));
       } catch (IOException e) {
         files.readLater(file);
         warnOnce(e);

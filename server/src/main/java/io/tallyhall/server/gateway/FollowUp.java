@@ -12,19 +12,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A call that only this node can finish: a record, a finish-only charge, or a refund.
  *
- * @param takenAtMs by this machine's clock
+ * @param takenAtMs by the cluster's time
  * @param unconfirmedToken the hash of its caller's token, if that was in doubt
  * @param inDoubt whether an attempt may have taken effect
  */
 public record FollowUp(
     Request.Decide request, long takenAtMs, @Nullable String unconfirmedToken, boolean inDoubt) {
-  static FollowUp of(Request.Decide call, @Nullable String unconfirmedToken) {
+  static FollowUp of(Request.Decide call, @Nullable String unconfirmedToken, long nowMs) {
     Request.Decide request = call.op() == Op.CHARGE ? call.asFinishOnly() : call;
-    return new FollowUp(request, System.currentTimeMillis(), unconfirmedToken, false);
+    return new FollowUp(request, nowMs, unconfirmedToken, false);
   }
 
-  static FollowUp refundOf(Request.Decide charge) {
-    return of(Request.Decide.refund(charge.workspace(), charge.key(), Amounts.NONE), null);
+  static FollowUp refundOf(Request.Decide charge, long nowMs) {
+    return of(Request.Decide.refund(charge.workspace(), charge.key(), Amounts.NONE), null, nowMs);
   }
 
   FollowUp inDoubtIf(boolean mayHaveTakenEffect) {
@@ -54,8 +54,8 @@ public record FollowUp(
    * lost its key refuses it. So does an old one, whose file may have come back with a copy of the
    * disk.
    */
-  FollowUp resumed() {
-    boolean isOld = System.currentTimeMillis() - takenAtMs > FollowUps.PATIENCE_MS;
+  FollowUp resumedAt(long nowMs) {
+    boolean isOld = nowMs - takenAtMs > FollowUps.PATIENCE_MS;
     if (request.op() != Op.RECORD || !(inDoubt || isOld)) {
       return this;
     }

@@ -91,8 +91,7 @@ final class FollowUpFiles {
     }
     Path begun = asBegun(file);
     List<FollowUp> batch =
-        new ByteReader(calls)
-            .list(call -> FollowUp.read(call).inDoubtIf(file.equals(begun)).resumed());
+        new ByteReader(calls).list(call -> FollowUp.read(call).inDoubtIf(file.equals(begun)));
     Files.move(file, begun, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.sync(folder);
     return batch;

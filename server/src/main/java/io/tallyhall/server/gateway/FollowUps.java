@@ -124,7 +124,7 @@ final class FollowUps {
         waiting.add(task);
         cluster.after(PAUSE_MS, this::sendNext);
       } else if (answer.status() == Status.ALLOWED) {
-        task.followUp = FollowUp.refundOf(task.followUp.request());
+        task.followUp = FollowUp.refundOf(task.followUp.request(), backlog.nowMs());
         send(task);
       } else {
         if (answer.status() == Status.REFUNDED) {

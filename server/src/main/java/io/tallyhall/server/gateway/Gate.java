@@ -32,6 +32,7 @@ public final class Gate {
           Status.BUSY, Answer.Retry.nothingCharged("busy: this node is stopping"), 100, null);
 
   private final ClusterLink cluster;
+  private final Backlog backlog;
   private final FollowUps followUps;
   private final String idPrefix = UUID.randomUUID() + "-";
 
@@ -43,6 +44,7 @@ public final class Gate {
 
   public Gate(ClusterLink cluster, Backlog backlog, Function<String, Access> accessOfHash) {
     this.cluster = cluster;
+    this.backlog = backlog;
     followUps = new FollowUps(cluster, backlog, accessOfHash);
   }
 
@@ -96,7 +98,9 @@ public final class Gate {
       return unknown("this node is stopping, and will finish the call when it is back");
     } else if (call.kind() == Kind.RECORD) {
       return answer instanceof Answer.Retry
-          ? followUp(FollowUp.of(request, null).inDoubtIf(answer.status() == Status.UNKNOWN))
+          ? followUp(
+              FollowUp.of(request, null, backlog.nowMs())
+                  .inDoubtIf(answer.status() == Status.UNKNOWN))
           : answer;
     }
     // A proxy with its own id may have asked another node meanwhile, and served the request.
@@ -105,9 +109,9 @@ public final class Gate {
 
   private Answer afterCharge(Request.Decide charge, Answer answer, boolean callerWaits) {
     if (answer.status() == Status.UNKNOWN) {
-      followUps.add(FollowUp.of(charge, null));
+      followUps.add(FollowUp.of(charge, null, backlog.nowMs()));
     } else if (answer.status() == Status.ALLOWED && !callerWaits) {
-      followUps.add(FollowUp.refundOf(charge));
+      followUps.add(FollowUp.refundOf(charge, backlog.nowMs()));
     } else {
       return answer;
     }
@@ -120,7 +124,7 @@ public final class Gate {
    * @param unconfirmedToken the hash of a token that must first turn out to allow the call
    */
   public Answer followUp(Request.Decide request, @Nullable String unconfirmedToken) {
-    return followUp(FollowUp.of(request, unconfirmedToken));
+    return followUp(FollowUp.of(request, unconfirmedToken, backlog.nowMs()));
   }
 
   private Answer followUp(FollowUp call) {
@@ -137,7 +141,9 @@ public final class Gate {
   public void stop() {
     stopped = true;
     followUps.stop(
-        undecided.stream().map(request -> FollowUp.of(request, null).inDoubtIf(true)).toList());
+        undecided.stream()
+            .map(request -> FollowUp.of(request, null, backlog.nowMs()).inDoubtIf(true))
+            .toList());
   }
 
   private static Answer unknown(String message) {

@@ -14,11 +14,13 @@ import io.tallyhall.server.gateway.Gate;
 import io.tallyhall.server.gateway.GateCall;
 import io.tallyhall.server.gateway.RateLimitHeaders;
 import io.tallyhall.server.metrics.Metrics;
+import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.Tokens;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +39,7 @@ public final class Gateways {
       CompletableFuture.completedFuture(OptionalLong.empty());
 
   private static final long DISK_EVERY_MS = 50;
+  private static final long CLOCK_EVERY_MS = 250;
 
   private record OfThread(
       Gate gate, RateLimitHeaders headers, DenialWaits waits, DenialWaits.Reader reader) {}
@@ -75,18 +78,28 @@ public final class Gateways {
   }
 
   /** Call it once every thread has been added. */
-  public void start() {
-    var _ =
+  public void start(RunningNode node) {
+    var timer =
         Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("follow-ups").daemon().factory())
-            .scheduleWithFixedDelay(
-                () -> {
-                  backlog.flush();
-                  backlog.resume(this::resume);
-                },
-                0,
-                DISK_EVERY_MS,
-                TimeUnit.MILLISECONDS);
+            Thread.ofPlatform().name("follow-ups").daemon().factory());
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () ->
+                node.readTime(
+                    Runnable::run,
+                    nowMs -> Optional.ofNullable(nowMs).ifPresent(backlog::noteClusterTime)),
+            0,
+            CLOCK_EVERY_MS,
+            TimeUnit.MILLISECONDS);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> {
+              backlog.flush();
+              backlog.resume(this::resume);
+            },
+            0,
+            DISK_EVERY_MS,
+            TimeUnit.MILLISECONDS);
   }
 
   private void resume(FollowUp stored, Runnable ended) {

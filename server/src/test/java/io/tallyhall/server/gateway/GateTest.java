@@ -326,6 +326,16 @@ class GateTest {
     assertThat(sentByTheNextRun()).hasSize(5).allMatch(call -> call.firstSentAtMs() > 0);
   }
 
+  @Test
+  void aStoredRecordIsDatedByTheClustersTime() throws IOException {
+    long dayMs = 86_400_000;
+    long tomorrowMs = System.currentTimeMillis() + dayMs;
+    backlog.noteClusterTime(tomorrowMs + dayMs);
+    recordAnswered(UNKNOWN, BUSY);
+
+    assertThat(sentByTheNextRun().getFirst().firstSentAtMs()).isGreaterThan(tomorrowMs);
+  }
+
   private Decide recordAnswered(Answer... answers) {
     Decide record = ask(Kind.RECORD, "acme", null);
     List.of(answers).forEach(cluster::answer);
