@@ -73,6 +73,8 @@ Format 6 does not tell expired credit from taken-back credit, so both count as e
 | The simulation | While an expiry waited for a range, later keys spent the size, and then a claim from before the expiry spent the credit. Such a claim is now made again. |
 | The reference | With two events due, a hold of a span that the first had closed ended in the open span's sum, which stopped the node. |
 | The reference | A growth that went to home for its wallet passed its subject's limit. |
+| `SlowLinksTest` | A grant waited for a census, and was then dropped as late, every time. |
+| The simulation | A hold across a period's end let more roll over than the cap. |
 | `DueOrderTest` | Storing each of 7,000 idle minutes took 67 s in a split workspace. Only the readable ones are stored now. |
 
 ## What remains
