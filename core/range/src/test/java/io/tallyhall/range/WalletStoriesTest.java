@@ -161,6 +161,16 @@ class WalletStoriesTest {
   }
 
   @Test
+  void whatAHoldCallsBackAndThenFreesRollsOverAgain() {
+    put(HOURLY.withRollover(510), 670);
+    String stream = reserve(10);
+    waitUntil(START_MS + HOUR_MS);
+    decided(rig, Decide.report(SHOP, stream, tokens(40), HOUR_MS).growingTo(tokens(670)));
+    commit(stream, 170);
+    assertLeft(Map.of("rollover", 500L), 1_170);
+  }
+
+  @Test
   void aRefundGivesBackTheCreditThatItsWorkSpent() {
     put(HOURLY, 0);
     grant("paid", 500, Answer.NEVER);

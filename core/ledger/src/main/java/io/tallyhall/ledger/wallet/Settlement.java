@@ -53,7 +53,8 @@ record Settlement(Books books) {
     if (size.rollsUpTo > 0 && size.left > 0 && isLastToShareItsSize(tab)) {
       long most = Math.min(size.rollsUpTo - books.rolledOver(), size.rollsAtMost - size.rolled);
       roll(size, Math.clamp(most, 0, size.left));
-      size.rollsUpTo = size.left > 0 ? 0 : size.rollsUpTo;
+      // What met a full balance must not roll over later, when work has made room.
+      size.rollsUpTo = size.left > 0 && size.rolled < size.rollsAtMost ? 0 : size.rollsUpTo;
     }
   }
 
