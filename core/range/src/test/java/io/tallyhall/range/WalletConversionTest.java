@@ -17,6 +17,7 @@ import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.budget.Account;
 import java.util.ArrayList;
@@ -108,6 +109,18 @@ class WalletConversionTest {
     rig.clusterFormat = 7;
     rig.skipTo(Rig.START_MS + 2 * HOUR_MS);
     assertThat(left()).isEqualTo(Map.of("rollover", 410L));
+  }
+
+  @Test
+  void aPlainGrantNamedRolloverTakesNothingFromTheBalance() {
+    PlansTest.put(rig, EDIT.onPlan("hard"));
+    assertThat(decided(rig, new Request.Grant(SHOP, LIMIT, "rollover", 7)).status())
+        .isEqualTo(Status.GRANTED);
+    rig.skipTo(Rig.START_MS + HOUR_MS);
+    PlansTest.put(rig, EDIT.onPlan("saving"));
+    rig.skipTo(Rig.START_MS + 2 * HOUR_MS);
+    assertConvertsUnchanged();
+    assertThat(left()).isEqualTo(Map.of("rollover", 400L));
   }
 
   private void takeStep(SplittableRandom random, int step, List<Object> story) {

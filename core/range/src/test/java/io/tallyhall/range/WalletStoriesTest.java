@@ -250,6 +250,18 @@ class WalletStoriesTest {
   }
 
   @Test
+  void overageBeyondTheGreatestAmountLeavesNothingFree() {
+    put(HOURLY, 0);
+    decided(rig, Decide.record(SHOP, rig.keyIn(ways - 1), tokens(Rules.MAX_AMOUNT)));
+    grant("first", 1_000, Answer.NEVER);
+    decided(rig, Decide.record(SHOP, rig.keyIn(ways - 1), tokens(100)));
+    grant("second", 10, Answer.NEVER);
+    assertThat(decided(rig, Decide.reserve(SHOP, "more", tokens(10), HOUR_MS)).status())
+        .isEqualTo(Status.DENIED);
+    assertThat(rig.usage().used()).isEqualTo(1_010);
+  }
+
+  @Test
   void aGrantsKeyWithAnotherExpiryIsAMismatch() {
     put(HOURLY, 0);
     grant("paid", 500, SOON_MS);

@@ -72,8 +72,13 @@ record WalletConversion(Account home, long nowMs) {
     new TreeMap<>(place.allotment().pool().grants())
         .forEach((key, amount) -> opening.know(new Grant(key, amount, null, period.startMs())));
     for (Credit credit : place.credits().entries()) {
+      boolean wasPlain = credit.key().equals(Credit.ROLLOVER_KEY) && !credit.isRollover();
       opening.know(
-          new Grant(credit.key(), credit.amount(), credit.expiresAtMs(), credit.grantedInMs()));
+          new Grant(
+              credit.key(),
+              credit.amount(),
+              wasPlain ? null : credit.expiresAtMs(),
+              credit.grantedInMs()));
       if (credit.isTakenBack()) {
         opening.noteTakenBack(credit.key(), credit.takenBack());
       } else if (credit.expiresAtMs() <= nowMs) {
@@ -107,6 +112,7 @@ record WalletConversion(Account home, long nowMs) {
             (key, whole) ->
                 tab.paidByGrant(
                     key,
+                    place.credits().get(key) != null,
                     share(
                         whole,
                         whole - work.grantsLeft.getOrDefault(key, 0L),

@@ -235,12 +235,20 @@ public final class WalletKeeper {
   private void countChange(CounterKey period, long keyMs) {
     Allotment pool = poolOf(period);
     Usage change = pool.talliedUsage().minus(pool.tally().counted);
+    long work = home.kind(period.limit()).isSoft() ? change.work() : uncountedWork(period);
+    change =
+        new Usage(
+            Math.clamp(work, 0, BudgetCounters.MOST_SOFT_WORK), change.held(), change.holds());
+    pool.tally().counted = pool.talliedUsage();
     if (!change.equals(Usage.NONE)) {
-      pool.tally().counted = pool.talliedUsage();
-      // Counters of overage stop at a bound, so their sum can seem to fall.
-      long work = Math.clamp(change.work(), 0, BudgetCounters.MOST_SOFT_WORK);
-      wallet.count(period, keyMs, new Usage(work, change.held(), change.holds()), purse.nextSpan());
+      wallet.count(period, keyMs, change, purse.nextSpan());
     }
+  }
+
+  /** By a hard budget itself, which drops the overage that passes its bound. */
+  private long uncountedWork(CounterKey period) {
+    Allotment pool = poolOf(period);
+    return pool.demand() - pool.talliedUsage().held() - wallet.outlook().work(period);
   }
 
   /** Must follow every change of the wallet. */

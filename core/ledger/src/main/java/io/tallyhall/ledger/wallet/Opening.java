@@ -3,6 +3,7 @@ package io.tallyhall.ledger.wallet;
 import io.tallyhall.ledger.limits.CounterKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a wallet periods that were counted without one. Their keys have span number 0. */
@@ -63,6 +64,10 @@ public final class Opening {
     new Settlement(books).run();
   }
 
+  private Optional<Source> credit(String key) {
+    return books.findSource(source -> source.key.equals(key) && source.isCredit());
+  }
+
   private Source named(String key) {
     return books.findSource(source -> source.key.equals(key)).orElseThrow();
   }
@@ -92,8 +97,9 @@ public final class Opening {
       paidBy(tab.size, share);
     }
 
-    public void paidByGrant(String key, Share share) {
-      Source grant = named(key);
+    /** Cluster format 6 let a plain grant have the key of the rollover balance. */
+    public void paidByGrant(String key, boolean isCredit, Share share) {
+      Source grant = isCredit ? credit(key).orElseGet(() -> named(key)) : named(key);
       grant.family = tab.family;
       paidBy(grant, share);
     }
@@ -112,7 +118,7 @@ public final class Opening {
 
     /** Notes credit that has moved on from here, unless its key has been forgotten since. */
     public void lent(String key, long amount) {
-      books.findSource(it -> it.key.equals(key)).ifPresent(credit -> tab.reach.add(credit, amount));
+      credit(key).ifPresent(credit -> tab.reach.add(credit, amount));
     }
 
     public void rolledOver(long amount) {

@@ -68,6 +68,11 @@ public final class Outlook {
         && tab.size.left == tab.size.amount;
   }
 
+  /** With what has been refunded. */
+  public long work(CounterKey period) {
+    return refunded(period) + tab(period).sum(span -> span.work);
+  }
+
   /** The room that refunds have added to that period's limit. */
   public long refunded(CounterKey period) {
     return tab(period).refunded;

@@ -145,8 +145,10 @@ final class CensusRound {
       earliestMs = Math.min(earliestMs, answer.timeMs());
       latestMs = Math.max(latestMs, answer.timeMs());
     }
+    // No holder is asked about a period that home has forgotten since the round began.
     List<Census.Total> totals =
         budgets.stream()
+            .filter(sums::containsKey)
             .map(budget -> total(account, budget, requireNonNull(sums.get(budget))))
             .toList();
     long firstEndMs =
