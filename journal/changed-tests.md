@@ -570,4 +570,15 @@ Models that had not made these changes read them, and gave these verdicts.
 | The clients' `start_empty` | It starts nodes that wait for a restore | As strict |
 | Three gateway scripts | Two give their records an amount. One stalls for 10 s and not 4 | The last one's control no longer does anything |
 
-Those marked in bold have yet to be made strict.
+Those marked in bold have yet to be made strict, except as the next section says.
+
+## A restore that runs the ledger
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulation's `Restoration` | It accepts a refusal only if an early call was not turned away | Stricter |
+| `RestoreSignUpsTest` | A denied first call expects an exact restore again | Stricter |
+| `RestoredCustomersTest` | It has split workspaces, every customer, empty rows, and alerts both ways | Stricter, but **still skips** the `limit` of closed, empty rows, and periods between a denied first call and the first work. Any hold lets a workspace be named |
+| `RestoreDifferentialTest` | A period may be named where a hold preceded a cut that left a grant or a shared size. The log always has `soft` | **Looser** |
+| `RestoreGrantsTest`, `RestoreDoubtsTest` | A reused grant key replays in the first, and is named in the second | Other results, and **looser** in the second |
+| `RestorePlansTest`, `RestoreLossTest` | A hold across a new anchor, and a salvage, expect exact bills | Stricter |

@@ -123,6 +123,6 @@ Each may have a fix that nobody has tried.
 - `RestoreDifferentialTest` lets a restore with whole logs name limits as undetermined, and `LineItemCheck` excuses a hold's row that comes behind `complete_through`. ([story](changed-tests.md))
 - Seven simulated splits in ten are taken back within 4 s, and `StatusCheck` misses a node whose only lane with the time has no ranges.
 - After a `vouch`, simulated callers resend a `too_old` key with a later date, so the simulation cannot see one that is refused wrongly.
-- `RestoredCustomersTest` skips customers with no logged line, periods before the first logged work, and empty rows.
+- `RestoredCustomersTest` skips the `limit` of closed, empty rows, and the periods between a denied first call and the first work. Nine of 5,000 fresh workspaces fail it. ([story](restore-replay.md#measured))
 - No test upgrades a running cluster from 0.5.0.
 - The escrow model knows no reports, and no model has a crash with five voters or during a swap.

@@ -25,3 +25,15 @@ The guesses are extremes, and not all orders. An order between them can give a b
 
 ## Measured
 
+`RestoredCustomersTest` ran twice, on 5,000 workspaces each time. On seeds 1000 to 1199, 21 workspaces failed. After fixes to the product and the test, only `w1176-1` did, with an extra alert.
+Seeds 2000 to 2199 were fresh. The restore named 137 workspaces, and these nine failed. None has been traced.
+
+| Workspaces | What differs |
+|---|---|
+| `w2132-20` | Its limits and settings, after a scheduled plan and two grants |
+| `w2066-20`, `w2143-9` | The `limit` of a period that a new anchor or a replacement ended. Usage and overage are right |
+| `w2087-17`, `w2090-11` | An extra alert |
+| `w2023-17`, `w2055-18`, `w2066-23` | An empty row is there or not |
+| `w2017-3` | It is named, though the test saw no race |
+
+`RestoreDifferentialTest` ran on 91 more seeds than in CI. Seeds 52 and 10006 still fail, because the restore names a period that the test does not let it name.
