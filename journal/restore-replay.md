@@ -30,10 +30,12 @@ Seeds 2000 to 2199 were fresh. The restore named 137 workspaces, and these nine 
 
 | Workspaces | What differs |
 |---|---|
-| `w2132-20` | Its limits and settings, after a scheduled plan and two grants |
+| `w2132-20` | The versions of its limit and settings, after a scheduled plan and two grants |
 | `w2066-20`, `w2143-9` | The `limit` of a period that a new anchor or a replacement ended. Usage and overage are right |
 | `w2087-17`, `w2090-11` | An extra alert |
 | `w2023-17`, `w2055-18`, `w2066-23` | An empty row is there or not |
 | `w2017-3` | It is named, though the test saw no race |
+
+A former period's `limit` includes room that it shares with its successor, as of the wallet's last call. A restore calls the wallet, and so lowers it. A grant does the same on the old cluster, so the fix belongs in the ledger. That may be `w2066-20`.
 
 `RestoreDifferentialTest` ran on 91 more seeds than in CI. Seeds 52 and 10006 still fail, because the restore names a period that the test does not let it name.

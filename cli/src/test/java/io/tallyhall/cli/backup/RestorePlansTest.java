@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plans and a customer's life, through a backup and the logs since. */
 class RestorePlansTest extends LoggedCluster {
@@ -173,6 +175,24 @@ class RestorePlansTest extends LoggedCluster {
     putOwn(plain, 800);
     assertSame(restore(logs()));
     assertThat(bills(source, rig.nowMs())).contains(List.of(780L, 0L, 0L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 1", "2000, 2", "1000, 0", "1000, 1"})
+  void aPutAfterANewAnchorKeepsThatAnchorWhateverFollows(long size, int grants) throws IOException {
+    LimitSpec plain = LimitSpec.of(METER, PeriodKind.MONTH);
+    putOwn(plain, 1_000);
+    rig.backUp(false);
+    putWorkspace(anchored(), null);
+    putOwn(plain, size);
+    spend(Op.CHARGE, 700);
+    for (int i = 0; i < grants; i++) {
+      changeCalmly(new Request.Grant("acme", "own", "top-up-" + i, 500));
+    }
+    assertSame(restore(logs()));
+
+    putWorkspace(anchored(), null);
+    assertSame(restore(logs()));
   }
 
   private void putOwn(LimitSpec spec, long size) {

@@ -58,7 +58,7 @@ final class WorkspaceReplay {
   private final FilledLines filled;
 
   /** The missing changes of single limits, which come between; null until one is needed. */
-  private @Nullable Queue<TimedChange> ofLimits;
+  private @Nullable List<TimedChange> ofLimits;
 
   /** Null once it is settled whether the workspace got the default plan. */
   private @Nullable SignUp signUp;
@@ -365,17 +365,23 @@ final class WorkspaceReplay {
       ofLimits =
           Stream.concat(sorted.missing.stream(), repeats)
               .sorted(Comparator.comparingLong(TimedChange::atMs))
-              .collect(Collectors.toCollection(ArrayDeque::new));
+              .collect(Collectors.toCollection(ArrayList::new));
     }
-    while (!ofLimits.isEmpty() && ofLimits.element().atMs() <= timeMs) {
-      TimedChange next = ofLimits.remove();
-      if (next.line().version() > 0
-          && next.line().version() <= trial.latest().versionOf(next.line().name())) {
+    while (!ofLimits.isEmpty() && ofLimits.getFirst().atMs() <= timeMs) {
+      TimedChange next = ofLimits.removeFirst();
+      long reached = trial.latest().versionOf(next.line().name());
+      if (next.line().version() > 0 && next.line().version() <= reached) {
+        if (next.line().version() == reached
+            && reached > budgets.imagedLimits().versionOf(next.line().name())) {
+          // It changed nothing, so it kept what a change of the workspace had set.
+          filled.refill(next, trial.latest());
+        }
+        continue;
+      } else if (next.line().isGrant() && postpone(next, reached + 1, ofLimits)) {
         continue;
       }
       reachedMs = Math.max(reachedMs, next.atMs());
-      long version =
-          Math.max(next.line().version(), trial.latest().versionOf(next.line().name()) + 1);
+      long version = Math.max(next.line().version(), reached + 1);
       new MergeReport()
           .attempt(
               "",
@@ -388,6 +394,30 @@ final class WorkspaceReplay {
                       true));
     }
     return trial.latest();
+  }
+
+  /**
+   * A grant was moved into a gap in versions, which a change of the workspace may since have
+   * filled. If the next version is another change's, this puts the grant back behind that one.
+   */
+  private boolean postpone(TimedChange grant, long nextVersion, List<TimedChange> waiting) {
+    for (int i = 0; i < waiting.size(); i++) {
+      TimedChange other = waiting.get(i);
+      ChangeLine line = other.line();
+      if (!line.isGrant()
+          && line.name().equals(grant.line().name())
+          && line.version() == nextVersion
+          && line.sentAtMs() <= grant.line().timeMs() + 2 * clocks.errorMs()
+          && !filled
+              .refill(other, trial.latest())
+              .line()
+              .leaves(trial.latest().live(line.name()))) {
+        waiting.add(i + 1, grant.notBefore(Math.max(other.atMs(), grant.line().timeMs())));
+        waiting.sort(Comparator.comparingLong(TimedChange::atMs));
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The new cluster goes on with a purge, by its own retention. */
