@@ -20,6 +20,7 @@ The order of changes, the records of keys and the windows are still worked out b
 - With wallets, a reading's `limit` no longer says what was held at a cut, because it includes unspent grants. So more periods are named: any hold before a cut that left a grant.
 - Only pooled work opened periods. A subject's period was then placed by the new cluster's zone rules, and read as empty. Simulation seed 12 found it.
 - A grant in the millisecond of its limit's PUT, or just before a replacement that only a holder had, met no limit.
+- A limit for each subject that returns to an earlier anchor became a new limit, while the restore still looked limits up by their fields in the last set. `RestoredCustomersTest` seeds 3 and 8 crashed on that.
 
 The guesses are extremes, and not all orders. An order between them can give a bill that neither does, which is then not named.
 
@@ -37,5 +38,7 @@ Seeds 2000 to 2199 were fresh. The restore named 137 workspaces, and these nine 
 | `w2017-3` | It is named, though the test saw no race |
 
 A former period's `limit` includes room that it shares with its successor, as of the wallet's last call. A restore calls the wallet, and so lowers it. A grant does the same on the old cluster, so the fix belongs in the ledger. That may be `w2066-20`.
+
+Seeds 15 and 39 also differ by an empty row.
 
 `RestoreDifferentialTest` ran on 91 more seeds than in CI. Seeds 52 and 10006 still fail, because the restore names a period that the test does not let it name.

@@ -166,10 +166,15 @@ public final class SoleLedger {
    */
   public void put(PlanLimit terms, @Nullable LimitSpec predecessor) {
     LimitSet before = account().limitSet();
-    int id = requireNonNull(before.find(terms.name(), terms.spec())).id();
+    Limit known = before.find(terms.name(), terms.spec());
+    if (known == null) {
+      // At this guess of its time, subjects' counters have left its calendar. They are not here.
+      delete(terms.name());
+      return;
+    }
     Limit old = predecessor == null ? null : before.find(terms.name(), predecessor);
     prepare(terms.name(), wallets -> wallets.prepare(terms, old));
-    edit(editor -> editor.put(terms, calendar.periodOf(id, ledger.timeMs()), old));
+    edit(editor -> editor.put(terms, calendar.periodOf(known.id(), ledger.timeMs()), old));
   }
 
   /** Lowers that period's limit to its size and grants, as far as its usage allows. */

@@ -22,7 +22,7 @@ final class ChangeReplay {
   /**
    * @param before the limits that it met; those of the newest image if that has the change
    */
-  private record Made(TimedChange change, LimitSet before) {}
+  private record Made(TimedChange change, LimitSet before, LimitSet after) {}
 
   private final MergedBudgets budgets;
   private final LimitHistory history;
@@ -88,7 +88,7 @@ final class ChangeReplay {
 
       history.noteImaged(change, true);
     }
-    made.add(new Made(change, before));
+    made.add(new Made(change, before, history.latest()));
   }
 
   private void apply(Made each) {
@@ -97,7 +97,7 @@ final class ChangeReplay {
     boolean metNothing = each.before.namesakes(change.line().name()).isEmpty();
     keys.add(change, metNothing ? history.latest() : each.before);
     if (change.line().request() instanceof Request.PutLimit put) {
-      Limit limit = budgets.limitSet().find(put.name(), put.spec());
+      Limit limit = each.after.find(put.name(), put.spec());
       if (limit != null) {
         budgets.events().addPut(change, limit, each.before.live(put.name()));
         Limit old = each.before.find(put.name(), put.spec());

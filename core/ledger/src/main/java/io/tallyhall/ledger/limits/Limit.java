@@ -180,7 +180,7 @@ public record Limit(
         isOfFormat7);
   }
 
-  Limit with(List<Successor> others) {
+  public Limit with(List<Successor> others) {
     return new Limit(
         id,
         name,
