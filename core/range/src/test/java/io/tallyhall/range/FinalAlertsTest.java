@@ -81,6 +81,47 @@ class FinalAlertsTest {
   }
 
   @Test
+  void periodsFromBeforeALongOutageAreToldWithTheirWork() {
+    for (int hour = 0; hour < 5; hour++) {
+      rig.skipTo(START_MS + hour * HOUR_MS + 60_000);
+      decided(rig, Request.Decide.charge(SHOP, rig.keyIn(rig.ranges.size() - 1), Rig.tokens(7)));
+      decided(rig, Request.Decide.reserve(SHOP, rig.keyIn(0), Rig.tokens(1), 9 * HOUR_MS));
+    }
+    beDownUntilHour(3_000);
+    assertThat(finals)
+        .filteredOn(alert -> endHourOf(alert.usage()) <= 5)
+        .extracting(alert -> alert.usage().used())
+        .containsExactlyInAnyOrder(37L, 7L, 7L, 7L, 7L);
+  }
+
+  @Test
+  void theyAreAlsoIfTheLimitRollsOver() {
+    decided(rig, new Request.PutLimit(SHOP, "tokens", TOLD.withRollover(500), 100, null, 0));
+    periodsFromBeforeALongOutageAreToldWithTheirWork();
+  }
+
+  @Test
+  void aCensusThatNamesAForgottenPeriodStopsNoNode() {
+    decided(rig, new Request.PutLimit(SHOP, "quiet", QUIET, 100, null, 0));
+    for (int hour = 1; hour < 45; hour++) {
+      rig.skipTo(START_MS + hour * HOUR_MS);
+      rig.pass(100);
+      decided(rig, new Request.ReadUsage(SHOP, null));
+    }
+    rig.delivers = _ -> false;
+    rig.send(new Request.ReadUsage(SHOP, START_MS + 4 * HOUR_MS));
+    for (int hour = 45; hour < 50; hour++) {
+      rig.pass(30);
+      rig.skipTo(START_MS + hour * HOUR_MS);
+      rig.send(new Request.ReadUsage(SHOP, null));
+    }
+    rig.pass(30);
+    rig.delivers = _ -> true;
+    rig.pass(20_000);
+    assertThat(hoursTold()).hasSize(49).doesNotHaveDuplicates();
+  }
+
+  @Test
   void soAreThoseOfALimitThatAWaitingChangePuts() {
     changeAtHour(2, TOLD.withSoft(true).withRollover(500));
     beDownUntilHour(6);

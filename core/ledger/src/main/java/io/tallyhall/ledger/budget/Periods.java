@@ -206,6 +206,16 @@ public final class Periods {
     packed = packed.with(over);
   }
 
+  /**
+   * At a holder. After a long outage, home opens every readable period at once, while it has yet to
+   * count those that were unsettled before. So a holder keeps those for as many periods again.
+   */
+  long mayBeUncountedFromMs() {
+    List<Period> periods = periods();
+    int lastBefore = periods.size() - 2 * READABLE;
+    return lastBefore < 0 ? Long.MIN_VALUE : periods.get(lastBefore).startMs() - SETTLING_MS;
+  }
+
   /** For a change that applies as of that instant, which may be long past. */
   void unpackAfter(long timeMs) {
     PackedPeriods.Entry last = packed.at(packed.size() - 1);
