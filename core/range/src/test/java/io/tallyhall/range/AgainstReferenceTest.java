@@ -49,6 +49,11 @@ class AgainstReferenceTest {
   }
 
   @Test
+  void aWorkspacesOwnLimitsAgree() {
+    compare(EnumSet.complementOf(ingredients("SUBJECTS EARLY_CALLS SAME_MILLISECOND")));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "the wrong bills among the known issues",
       withExceptions = AssertionError.class)
