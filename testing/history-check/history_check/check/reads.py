@@ -89,12 +89,25 @@ def _judge_live(ledgers: Ledgers, attempt: Attempt, report: Report) -> None:
         report.expect(promise, right, f"{ledger.limit.name} is listed, but gone", attempt)
     for name in {limit.name for limit in ledgers.limits} - names:
         right = any(
-            "delete" in it.states(span) or it.may_be_absent(asked.start, asked.end)
+            "delete" in it.states(span)
+            or it.may_be_absent(asked.start, asked.end)
+            or _is_empty_and_later(asked, attempt)
             for it in ledgers.limits
             if it.name == name
             for asked in [ledgers.at(it, _moments(attempt)[0])]
         )
         report.expect(promise, right, f"{name} is left out", attempt)
+
+
+def _is_empty_and_later(ledger: Ledger, attempt: Attempt) -> bool:
+    """A read of an instant before a lifetime was put leaves out its empty row."""
+    return (
+        "at" in attempt.request
+        and ledger.end == FOREVER
+        and _moments(attempt)[0] < ledger.limit.changes[0].span.latest + CLOCK_SECONDS
+        and not ledger.least_work(attempt.sent)
+        and not ledger.least_taken(Span(attempt.sent, attempt.ended))
+    )
 
 
 def _judge_deleted(ledgers: Ledgers, attempt: Attempt, report: Report) -> None:
