@@ -123,6 +123,29 @@ class WalletConversionTest {
     assertThat(left()).isEqualTo(Map.of("rollover", 400L));
   }
 
+  @Test
+  void aPlainGrantNamedRolloverAddsNothingToTheBalanceBesideIt() {
+    var daily = new PlanLimit(LIMIT, LimitSpec.of(LIMIT, PeriodKind.DAY), 100);
+    rig.ask(PlanChange.put(Plan.of("daily", daily), false, 0));
+    PlansTest.put(rig, EDIT.onPlan("hard"));
+    PlansTest.put(rig, EDIT.onPlan("daily"));
+    assertThat(decided(rig, new Request.Grant(SHOP, LIMIT, "rollover", 7)).status())
+        .isEqualTo(Status.GRANTED);
+    PlansTest.put(rig, EDIT.onPlan("saving"));
+    rig.skipTo(Rig.START_MS + HOUR_MS);
+    assertThat(left()).isEqualTo(Map.of("rollover", 400L));
+    PlansTest.put(rig, EDIT.onPlan("daily"));
+    rig.pass(100);
+    long limit = rig.usage().limit();
+
+    rig.clusterFormat = 7;
+    decided(rig, new Request.TakeBack(SHOP, LIMIT, "unknown"));
+
+    assertThat(rig.usage().limit()).isEqualTo(limit);
+    rig.skipTo(Rig.START_MS + 25 * HOUR_MS);
+    assertThat(left()).isEqualTo(Map.of("rollover", 400L));
+  }
+
   private void takeStep(SplittableRandom random, int step, List<Object> story) {
     if (random.nextInt(8) == 0) {
       rig.pass(50);

@@ -110,9 +110,10 @@ record WalletConversion(Account home, long nowMs) {
     grantsLeft(place.spending(0))
         .forEach(
             (key, whole) ->
-                tab.paidByGrant(
+                noteGrant(
+                    tab,
                     key,
-                    place.credits().get(key) != null,
+                    pool.grants().getOrDefault(key, 0L),
                     share(
                         whole,
                         whole - work.grantsLeft.getOrDefault(key, 0L),
@@ -124,6 +125,20 @@ record WalletConversion(Account home, long nowMs) {
       lent.computeIfPresent(Credit.ROLLOVER_KEY, (_, amount) -> Math.max(0, amount - rolled));
       tab.rolledOver(rolled);
       lent.forEach(tab::lent);
+    }
+  }
+
+  /** If a plain grant shares its key and its period with the balance, it pays first. */
+  private static void noteGrant(Opening.OpeningTab tab, String key, long plain, Opening.Share all) {
+    long taken = all.used() + all.pledged();
+    long credit = taken + all.spare() - plain;
+    if (plain > 0) {
+      tab.paidByGrant(
+          key, false, share(plain, Math.min(plain, all.used()), Math.min(plain, taken)));
+    }
+    if (credit > 0) {
+      tab.paidByGrant(
+          key, true, share(credit, Math.max(0, all.used() - plain), Math.max(0, taken - plain)));
     }
   }
 
