@@ -116,6 +116,27 @@ class RestoreChangesTest extends LoggedCluster {
   }
 
   @Test
+  void aHoldThatNoLineEndsKeepsTheRoomThatAReadingShows() throws IOException {
+    change(put(PeriodKind.DAY, 2_500));
+    source.ask(Decide.reserve("acme", "long", tokens(100), 900_000));
+    long reservedAtMs = reserve("short", 250);
+    rig.backUp(false);
+    spend(Op.CHARGE, 1_030);
+    changeCalmly(put(PeriodKind.DAY, 1_000));
+    logRowOfLastChange(1_380, 1_030L, null);
+    spend(Op.RECORD, 40);
+    commit("short", 150, reservedAtMs);
+    changeCalmly(put(PeriodKind.DAY, 500));
+    logRowOfLastChange(1_280, 1_180L, null);
+    changeCalmly(put(PeriodKind.DAY, 2_500));
+
+    MemoryAccess copy = restore(billing(work).withChanges(changes));
+
+    Request read = new Request.ReadUsage("acme", null);
+    assertThat(copy.ask(read)).isEqualTo(source.ask(read));
+  }
+
+  @Test
   void overageOfOverlappingHoldsAfterACutIsKept() throws IOException {
     change(put(PeriodKind.DAY, 10_000));
     rig.backUp(false);

@@ -16,6 +16,10 @@ import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.PlanView;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
@@ -219,6 +223,35 @@ class RestoreLossTest {
     assertThat(rig.restore(copy, billing(logged).withChanges(changes).guessing()).undetermined())
         .allMatch(it -> !takesCreditBack && it.missing().contains("a home range"));
     assertThat(copy.ask(read)).isEqualTo(before);
+  }
+
+  @Test
+  void aSalvageDatesAChangeOfPlanThatOnlyAHolderHas() throws IOException {
+    var small = new PlanLimit(METER, LimitSpec.of(METER, PeriodKind.DAY), 10);
+    source.ask(new Request.PutLimit("w", METER, small.spec(), 3_000, null, 0).replacing());
+    var plan = (PlanView) source.ask(PlanChange.put(Plan.of("small", small), false, 0));
+    rig.splitOnto("w", source.names.subList(0, 3), source.names.subList(3, 6));
+    rig.backUp(false);
+    List<WorkLine> logged = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      source.pause(100);
+      source.ask(Decide.record("w", "r" + i, tokens(100)));
+      logged.add(line("w", "r" + i, 100, rig.nowMs()));
+    }
+    source.pause(2_000);
+    var edit = WorkspaceEdit.NONE.onPlan("small");
+    var change = new WorkspaceChange("w", new WorkspaceChange.Put(edit, null), ChangeTerms.of(0));
+    source.ask(change);
+    long atMs = rig.nowMs();
+    var line = new WorkspaceLine("plan", change, atMs, atMs, 1, plan.plan().version(), List.of());
+    source.pause(2_000);
+    source.names.subList(0, 3).forEach(source::cutPower);
+    rig.backUp(true);
+    MemoryAccess copy = rig.newCluster(0);
+
+    rig.restore(copy, billing(logged).withChanges(List.of(line)).guessing());
+
+    assertThat(figures(copy, "w", atMs)).containsExactly(1_200L, 0L, 0L);
   }
 
   @Test

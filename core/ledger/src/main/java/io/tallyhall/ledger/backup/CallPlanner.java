@@ -153,7 +153,15 @@ final class CallPlanner {
   /** The more of the work that fitted is left to the holds, the more is used in the end. */
   private void endUpTo(long mostUsed, long room, Turn turn) {
     long mostHeld = holds.areSmall() ? 0 : room;
-    if (!holds.areBrief()) {
+    if (holds.areBrief()) {
+      // What was held is likeliest to be the holds that no line ends.
+      long stillOpen =
+          open.stream()
+              .filter(rest -> rest.is(Work.Kind.OPEN_HOLD))
+              .mapToLong(rest -> rest.size)
+              .reduce(0, MergedBudget::sum);
+      mostHeld -= stillOpen <= mostHeld ? stillOpen : 0;
+    } else {
       open.sort(Comparator.comparing(rest -> rest.size > rest.fitted));
     }
     for (Rest rest : open) {

@@ -86,8 +86,19 @@ final class WorkspaceReplay {
     filled =
         new FilledLines(log, budgets.imagedLimits(), clocks.imageMs(), budgets.formats(), doubts);
     this.log = filled.log();
-    trial = new LimitHistory(budgets.imagedLimits());
+    trial = new LimitHistory(limitsToStartFrom(budgets, log));
     applies = new ArrayDeque<>(plans.applies());
+  }
+
+  /** Home's, if it lacks a logged change that a holder has. That change must get its time. */
+  private static LimitSet limitsToStartFrom(MergedBudgets budgets, List<LoggedChange> log) {
+    LimitSet newest = budgets.imagedLimits();
+    long version = newest.settings().version();
+    boolean homeLacksIt =
+        !budgets.homes().isLost()
+            && budgets.homes().limits().settings().version() < version
+            && LoggedChange.only(WorkspaceLine.class, log).anyMatch(it -> it.version() == version);
+    return homeLacksIt ? budgets.homes().limits() : newest;
   }
 
   /** The log, with those lines added. {@code toBill} is in order of time. */
@@ -133,7 +144,7 @@ final class WorkspaceReplay {
   }
 
   private List<WorkspaceLine> missingLines() {
-    long imaged = budgets.imagedLimits().settings().version();
+    long imaged = trial.latest().settings().version();
     List<WorkspaceLine> missing = new ArrayList<>();
     for (LoggedChange each : log) {
       // A far older line is from before an earlier restore or a purge, after which versions repeat.

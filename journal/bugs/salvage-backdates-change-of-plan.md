@@ -1,0 +1,13 @@
+# A salvage dated a change of plan at the backup
+
+**Found by** a model that tested this round's fixes on real processes.
+
+**How it showed.** A split workspace lost its home, while a holder had a later change of plan. Work from before that change was billed by the new size.
+
+**Cause.** The restore skipped the logged change, because a holder's image had it. The new size then had no time, and got that of home's image.
+
+**Fix.** If the log has the holder's last change, the workspace's changes are made again from home's image.
+
+**Still open.** A pending change or an apply has no line of the workspace. If it came last, it is still dated at home's image. That follows from the code, and has no test.
+
+**Tests.** `RestoreLossTest.aSalvageDatesAChangeOfPlanThatOnlyAHolderHas`.
