@@ -2,6 +2,7 @@ package io.tallyhall.simulation.watch;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.range.RangeMachine.Balance;
 import io.tallyhall.simulation.world.Violation;
 import java.util.HashMap;
@@ -21,6 +22,9 @@ final class Conservation {
     long atRest;
     long held;
     long inTransit;
+
+    /** Ranges forget a period one by one, so its sums mean nothing once the first has. */
+    boolean forgotten;
   }
 
   private final Map<Account, Totals> totals = new HashMap<>();
@@ -31,6 +35,7 @@ final class Conservation {
     long moved = 0;
     for (Balance balance : before) {
       add(balance, -1);
+      totalsOf(balance).forgotten |= isForgotten(balance, after);
       moved -= balance.sent() + balance.received();
     }
     for (Balance balance : after) {
@@ -46,6 +51,9 @@ final class Conservation {
   void check() {
     for (Account account : changed) {
       Totals sum = requireNonNull(totals.get(account));
+      if (sum.forgotten) {
+        continue;
+      }
       if (sum.held < 0 || sum.inTransit < 0 || sum.atRest + sum.inTransit != sum.minted) {
         throw new Violation(
             "conservation",
@@ -56,13 +64,34 @@ final class Conservation {
     changed.clear();
   }
 
+  /** Only if all the readable periods have taken its place. */
+  private static boolean isForgotten(Balance old, List<Balance> kept) {
+    int newer = 0;
+    for (Balance other : kept) {
+      if (other.workspace().equals(old.workspace()) && other.ledger().equals(old.ledger())) {
+        if (other.periodStartMs() <= old.periodStartMs()) {
+          return false;
+        }
+        newer++;
+      }
+    }
+    return newer >= Periods.READABLE;
+  }
+
+  private static Account accountOf(Balance balance) {
+    return new Account(balance.workspace(), balance.ledger(), balance.periodStartMs());
+  }
+
+  private Totals totalsOf(Balance balance) {
+    return totals.computeIfAbsent(accountOf(balance), _ -> new Totals());
+  }
+
   private void add(Balance balance, int sign) {
-    Account account = new Account(balance.workspace(), balance.ledger(), balance.periodStartMs());
-    Totals sum = totals.computeIfAbsent(account, _ -> new Totals());
+    Totals sum = totalsOf(balance);
     sum.minted += sign * balance.minted();
     sum.atRest += sign * (balance.free() + balance.held() + balance.used() + balance.claimsPaid());
     sum.held += sign * balance.held();
     sum.inTransit += sign * (balance.sent() - balance.received());
-    changed.add(account);
+    changed.add(accountOf(balance));
   }
 }
