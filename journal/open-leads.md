@@ -21,6 +21,13 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 - In seed 402 of `CallBackTest`, a split and an unsplit workspace left 120 units under different grants. ([story](exact-credit.md))
 - In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))
 - A benchmark beside 630 million keys counted answers that it did not expect, and did not say which. ([story](records-at-size.md))
+- In three upgrades from 0.6.0 under load, the credit of 15 workspaces was off by up to 473 units. That fits the bugs of 0.6.0, but none was traced.
+- Credit that paid while holds filled the size stays spent if it is taken back before those holds are released. Whether it should is undecided.
+- Until a split workspace's home announces a change of plan that has waited since 0.6.0, its other ranges may admit work under the former plan.
+- A new anchor just before a period ends may miss what a split workspace spends of the old limit's next period.
+- After a change of softness, a refund of the day before was once missing from a subject's `refunded`.
+- A soft limit's `held` once read 2 when its holds added up to 2^64 + 2.
+- During an upgrade from 0.6.0, a PUT through a new node still dropped a `rollover` that it left out.
 - A limit that is added or deleted in a key's own millisecond may miss that key's refund.
 - After a limit is replaced, a refund's room may go to the old one.
 - A limit for each subject that is replaced and resumed in over 40 periods with no reset may forget idle users' oldest usage.
@@ -45,11 +52,14 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 - Two overrides that raced are ordered by the log's clock, and nothing is named.
 - With a backup of 0.6.0, a PUT from after the upgrade may lose the options that it left out.
 - A salvage with a lost home once asked for a backup from after a purge, where nothing had been purged.
+- A salvage and a restore onto empty folders may leave the gateways' stored records behind, unbilled.
 - Damage in a backup can stay unseen for a day. ([story](direct-restore.md))
 
 ### Clients and the command line
 
 - A killed caller loses more than a second of work if the cluster was out of reach, or its event loop was blocked. Python beside 32 computing threads has not been tried.
+- When a client sends a copy of a call to a second node, that node's `unauthorized` or `not_found` may win over the first node's answer.
+- While nodes were paused, some holds of 1 s lapsed in the HTTP clients, and one of 2 s in Python's `AsyncClient`. That was before overdue extensions went to a second node.
 - Java work that outlasts `close` knows only the client's seeds.
 - `export --only` does not check that `--name` and `--period` are those of the first run.
 
@@ -67,6 +77,12 @@ A seed repeats its run only on the build that found it.
 - Damaged records beside a dead node stop their whole range. ([story](bugs/damaged-records-beside-dead-node.md))
 - `status` may count too few unavailable ranges with relays, or beyond 64 idle ranges. Among 750 nodes, a third of its reads were stale. ([story](control-plane-under-load.md))
 - Reads of past usage delayed other workspaces by 2.1 s on a crowded machine. ([story](bugs/past-usage-reads-freeze-node.md))
+- With two nodes on one host and a third on another, the third once had no time after its clocks leapt, until they were mended.
+- With three of five nodes gone, the restarted survivors once decided calls but said that they were not ready, so a load balancer would drop both.
+- With one node of 0.6.0 and a cut between the two new ones, `status` once said `partly_unavailable`. No calls were tried.
+- A drain was once refused just after a restart and a pause.
+- An `adopt` to new addresses with one of four nodes dead left 16 of 28 ranges waiting for that node or a `vouch`.
+- Under `/v1/testing/partition`, a call on a subject's key failed with "Onward is not served over HTTP".
 - A frozen node left up to 11 calls unanswered. ([story](frozen-nodes.md))
 - One stalled workspace's gateway records may fill a node's memory for them, and delay those of others.
 
@@ -124,5 +140,7 @@ Each may have a fix that nobody has tried.
 - Seven simulated splits in ten are taken back within 4 s, and `StatusCheck` misses a node whose only lane with the time has no ranges.
 - After a `vouch`, simulated callers resend a `too_old` key with a later date, so the simulation cannot see one that is refused wrongly.
 - `RestoredCustomersTest` skips the `limit` of closed, empty rows, and the periods between a denied first call and the first work. Nine of 5,000 fresh workspaces fail it. ([story](restore-replay.md#measured))
+- A restore's use of `PartyRefunds` has no test of its own.
+- Two runs of 67 nodes with relays gave no verdict on this release, since four cores were too few. The audit of a `retry-storm` run on those cores was incomplete too.
 - No test upgrades a running cluster from 0.5.0.
 - The escrow model knows no reports, and no model has a crash with five voters or during a swap.
