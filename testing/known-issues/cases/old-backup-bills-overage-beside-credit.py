@@ -1,6 +1,8 @@
 """After a restore every period reads as before, or else is named (R6). A cluster of 0.6.0: a hold that overruns after a
 move from a soft plan to a hard one with credit, and then the limit is deleted. With CONTROL=1 it is not."""
+
 import time
+
 from harness import settle, verdict
 from operator_kit import BACKUP, CONTROL, Books, now
 from upgrade_kit import found_old, old_command
@@ -12,7 +14,12 @@ b.plan("roll", {"t": {"limit": 500, "period": "month", "rollover": 500}})
 b.workspace(w, plan="soft")
 b.decide("reserve", w, "one", {"t": 350}, ttl_ms=900_000)
 b.grant(w, "t", "a", 300, expires_at="never")
-rows = lambda query="", node=0: settle("GET", f"/v1/workspaces/{w}/usage{query}", node=node)["usage"]
+
+
+def rows(query="", node=0):
+    return settle("GET", f"/v1/workspaces/{w}/usage{query}", node=node)["usage"]
+
+
 for step in (
     lambda: old_command("backup", BACKUP),
     lambda: b.grant(w, "t", "b", 300),
@@ -25,7 +32,12 @@ for step in (
     time.sleep(1.5)
     step()
 b.changes.append({"op": "format", "version": 6, "time": now()})
-read = lambda node: [(r["used"], r["overage"]) for r in rows("?include_deleted=true", node)]
+
+
+def read(node):
+    return [(r["used"], r["overage"]) for r in rows("?include_deleted=true", node)]
+
+
 before = read(0)
 done = b.restore()
 if done.returncode:

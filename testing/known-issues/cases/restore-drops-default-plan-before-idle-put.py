@@ -4,13 +4,19 @@ The default plan's limit has an option (rollover). A new customer's first charge
 the size that it already has. If that charge was denied, the restore exits 0 without the plan. With ALLOWED=1 it
 refuses whole logs. With CONTROL=1 the PUT changes the size.
 """
-import os, time
+
+import os
+import time
+
 from harness import settle, verdict
 from operator_kit import CONTROL, Books, backup, found
 
 found([0])
 b = Books()
-limits = {"t": {"limit": 500, "period": "month", "rollover": 500}, "images": {"limit": 9, "period": "month"}}
+limits = {
+    "t": {"limit": 500, "period": "month", "rollover": 500},
+    "images": {"limit": 9, "period": "month"},
+}
 b.plan("free", limits, default=True)
 for step in (
     backup,
@@ -22,7 +28,9 @@ for step in (
 
 
 def read(node):
-    get = lambda path: settle("GET", f"/v1/workspaces/acme{path}", node=node)
+    def get(path):
+        return settle("GET", f"/v1/workspaces/acme{path}", node=node)
+
     return get("").get("plan"), [(x["name"], x.get("rollover")) for x in get("/limits")["limits"]]
 
 

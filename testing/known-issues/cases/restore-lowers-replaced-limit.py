@@ -10,10 +10,15 @@ b.put("acme", "t", 1000)
 b.decide("charge", "acme", "a", {"t": 300})
 b.workspace("acme", anchor="2026-01-02T00:00:00Z")
 CONTROL or b.decide("charge", "acme", "b", {"t": 200})
-read = lambda n: [
-    (r["limit"], r["used"], r["remaining"], r.get("deleted"))
-    for r in settle("GET", "/v1/workspaces/acme/usage?include_deleted=true", node=n)["usage"]
-]
+
+
+def read(n):
+    return [
+        (r["limit"], r["used"], r["remaining"], r.get("deleted"))
+        for r in settle("GET", "/v1/workspaces/acme/usage?include_deleted=true", node=n)["usage"]
+    ]
+
+
 backup()
 before = read(0)
 b.work, b.changes = [], []

@@ -1,6 +1,8 @@
 """A restore takes whole, exact logs. After the backup: a change of plan, a new anchor, a PUT of the size that the
 limit already has, and a grant. With CONTROL=1 there is no grant."""
+
 import time
+
 from harness import verdict
 from operator_kit import CONTROL, Books, backup, found
 
