@@ -582,3 +582,36 @@ Those marked in bold have yet to be made strict, except as the next section says
 | `RestoreDifferentialTest` | A period may be named where a hold preceded a cut that left a grant or a shared size. The log always has `soft` | **Looser** |
 | `RestoreGrantsTest`, `RestoreDoubtsTest` | A reused grant key replays in the first, and is named in the second | Other results, and **looser** in the second |
 | `RestorePlansTest`, `RestoreLossTest` | A hold across a new anchor, and a salvage, expect exact bills | Stricter |
+
+## With the wallets, the restore's replay and the new rule for time
+
+A model that had made none of these changes read them, and gave these verdicts. It ran only the history checker, on doctored histories.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The audit's and the history checker's bounds after a cut | Grants now come on top of what the size had paid. | **Looser.** Only the upper bounds moved, so both still accept a cut that destroys a grant. Where 65 is right, the history checker passes 55 to 65. It passed only 55 before. |
+| `AcrossPeriodsTest`, `AgainstPlainModelTest` and the counter in `SoftLimitTest` | A run has either grants or cuts below the usage. | They are looser by themselves. `AgainstReferenceTest.aWorkspacesOwnLimitsAgree` makes up for it, since it compares random histories with both exactly. |
+| The simulation's `StreamingCustomer` | It tops its credit up, and takes top-ups back. | **Looser** for denials, which it still judges by the first credit alone. It covers more calls. |
+| `RestoreDifferentialTest` | A restore may name a limit that was put in a period with a hold, if a grant was left or the history has soft limits. | **Looser.** Only a cut that left no room beside open holds was excused before. |
+| `RestoredCustomersTest` | It compares more customers, periods, holds and alerts, and splits workspaces. Only a customer who may have raced may be named. | It is mostly stricter. It is **looser** in that it skips the `limit` of idle closed periods and history without labels, and its charge before each read can bring a missing default plan. |
+| The audit's `HoldRules` | A conflict may call a hold `released` that had expired first. | **Looser.** It accepts a known issue, which `ReportTest` shows. A replay or lookup that says so still fails. |
+| The fast clocks in `LeapingPairTest` | Two fast clocks in a cut may stamp ahead until 10 s after it ends. | **Looser.** Two wrong clocks of a range's three were never covered by the promises. But the test also passes if no charge is allowed after the cut. |
+| `RestoreGrantsTest` and `RestoreDoubtsTest` | A grant's key is now still remembered where they expected it to be forgotten. | **Looser** in coverage, since neither reaches a forgotten key any more. Their figures are still exact. |
+| The audit's `WorkspaceRead`, and the history checker's reads | A read may lack a lifetime limit that was put after its instant. | They correct a wrong expectation. Only the history checker also demands that the missing row may have been empty. |
+| The rest of `LeapingPairTest`, `AgreedTimeTest`, `MajorityClockTest`, `OutageReportTest` and the console's outage test | Most of a range must decide where they expected a refusal. | They correct a wrong expectation. |
+| `CreditsTest`, `CutTest`, `RolloverTest`, `RefundsTest`, `ReplacedSoftLimitTest`, `WalletTest` and the takeover in `SoftLimitTest` | Their figures follow the wallet's rules. | They correct wrong expectations. A racing take-back may give either of two answers, but its resend must be exact. |
+| `EscrowTest`, `CallBackTest`, `PlansTest` and the silent range in `CreditsTest` | A change first waits for the ranges, and gets `busy` if one is silent. | They are as strict about bills. The refusal is a documented cost. |
+| The simulation's `SavingCustomer` | What a long hold kept rolls over when it is released. | It corrects a wrong expectation, and accepts each period in which the release may have taken effect. |
+| `LargeClusterTest` | It puts deleted limits back before its audit, as the simulation does. | It corrects the set-up, and asserts the same. |
+| `WalletConversionTest` | It upgrades whole ranges, split ones too, and allows no difference. | It is stricter for each conversion, but checks 400 where it checked 6,000. |
+| `RestoreSignUpsTest`, `RestoreLossTest`, `RestorePlansTest`, `RestoreCreditsTest`, `ImageMergerTest`, `InitCommandTest`, `ManyChangesTest`, `AlertCustomer` and `StatusCheck` | They demand an exact result or more, or have lost an excuse. | They are stricter. `RestoreSignUpsTest` no longer asserts a known issue. |
+| The simulation's `Restoration` | A refusal is excused only if some early call was not turned away. | It is stricter, though a call with no answer still counts. |
+| `DenialWaitsTest`, `FeedCommandTest`, `BackupCompletenessTest`, `TestNode`, the clients' tests, and the mocks of the console and the gateways | Their rigs follow the new code. | They are as strict. Python sends copies to a second node only in the table of scopes. |
+| Eighteen planted bugs | They were ported to the new code. | By reading, they plant the same kinds of fault. `soft-hold-ends-unheard` has become broader, and so may be easier to catch. |
+
+The other changed tests only gained cases or followed a signature. Each of the 54 deleted cases of known issues has a test in its place, which its file in [bugs](bugs/) names.
+The simulation draws new random choices, so an old seed may no longer tell the same story.
+
+Those marked in bold have yet to be made strict.
+
+Two later changes have had less of a check. The simulation's `Conservation` stops judging a period once a range has dropped it behind all the readable ones, and a second model read that. The shop's chargeback now expects what a hold has pledged only after its release, which no second model has read.

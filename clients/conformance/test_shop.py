@@ -106,7 +106,13 @@ def test_each_limit_of_a_plan_refuses_by_name(shop: Shop, cluster: Cluster) -> N
     elsewhere("reserve", "second", "tablet", requests=1)
     assert chat(laptop) == "denied by streams"
 
-    assert json.loads(shop.back_office("chargeback", acme, "payment-1"))["amount"] == 5000
+    def taken_back() -> int:
+        return int(json.loads(shop.back_office("chargeback", acme, "payment-1"))["amount"])
+
+    # The open hold of 600 may still spend 403 of the credit.
+    eventually(lambda: taken_back() == 5000 - 403)
+    cluster.ask("POST", "/v1/release", {"workspace": acme, "key": "long"})
+    eventually(lambda: taken_back() == 5000)
     shop.back_office("plan", acme, "payment-2", "pro")
     assert chat(laptop, 5000) == "word"
 
