@@ -602,6 +602,9 @@ A model that had made none of these changes read them, and gave these verdicts. 
 | `CreditsTest`, `CutTest`, `RolloverTest`, `RefundsTest`, `ReplacedSoftLimitTest`, `WalletTest` and the takeover in `SoftLimitTest` | Their figures follow the wallet's rules. | They correct wrong expectations. A racing take-back may give either of two answers, but its resend must be exact. |
 | `EscrowTest`, `CallBackTest`, `PlansTest` and the silent range in `CreditsTest` | A change first waits for the ranges, and gets `busy` if one is silent. | They are as strict about bills. The refusal is a documented cost. |
 | The simulation's `SavingCustomer` | What a long hold kept rolls over when it is released. | It corrects a wrong expectation, and accepts each period in which the release may have taken effect. |
+| The simulation's `Conservation` | It stops judging a period once a range has dropped it behind all the readable ones. | It corrects a wrong expectation. A period that is dropped sooner is still judged. |
+| The shop's chargeback | It expects what a hold has pledged only after that hold's release. | It corrects a wrong expectation. Both amounts are exact, though it now resends until it gets them. |
+| The bench's `Wallet` | It stores what each credit has paid, so a cut takes no credit. | It corrects a wrong expectation, and still gives one exact figure. |
 | `LargeClusterTest` | It puts deleted limits back before its audit, as the simulation does. | It corrects the set-up, and asserts the same. |
 | `WalletConversionTest` | It upgrades whole ranges, split ones too, and allows no difference. | It is stricter for each conversion, but checks 400 where it checked 6,000. |
 | `RestoreSignUpsTest`, `RestoreLossTest`, `RestorePlansTest`, `RestoreCreditsTest`, `ImageMergerTest`, `InitCommandTest`, `ManyChangesTest`, `AlertCustomer` and `StatusCheck` | They demand an exact result or more, or have lost an excuse. | They are stricter. `RestoreSignUpsTest` no longer asserts a known issue. |
@@ -613,5 +616,3 @@ The other changed tests only gained cases or followed a signature. Each of the 5
 The simulation draws new random choices, so an old seed may no longer tell the same story.
 
 Those marked in bold have yet to be made strict.
-
-Two later changes have had less of a check. The simulation's `Conservation` stops judging a period once a range has dropped it behind all the readable ones, and a second model read that. The shop's chargeback now expects what a hold has pledged only after its release, which no second model has read.

@@ -25,3 +25,16 @@ The method is the same, and all twelve audits were clean.
 | `retry-storm`: the p99 of the hot workspace's worst second, in ms | 4,129 (3,801 to 4,325) | 4,424 (4,080 to 4,653) |
 | `last-drop`: CPU for a decision, in microseconds | 116.3 (115.8 to 132.7) | 124.9 (115.4 to 127.9) |
 | `last-drop`: the p99 of the hot workspace's worst second, in ms | 51.7 (43.0 to 53.2) | 37.9 (27.9 to 64.5) |
+
+## With wallets
+
+The method is the same, and all twelve audits were clean. The host was crowded, so the rise for `last-drop` is not established.
+
+| Figure | 0.6.0 | With wallets |
+|---|--:|--:|
+| `hot-split` at `c0c8cfea`: CPU for a decision, in microseconds | 117.8 (102.3 to 120.0) | 116.9 (113.5 to 120.3) |
+| `hot-split`: the hot workspace's p99, in ms | 11.2 (10.6 to 18.8) | 11.1 (10.6 to 11.2) |
+| `last-drop` at `dd0fe9e2`: CPU for a decision, in microseconds | 126.4 (123.3 to 131.3) | 137.2 (129.3 to 137.3) |
+| `last-drop`: the hot workspace's p99, in ms | 44.3 (42.5 to 69.6) | 37.4 (34.8 to 40.4) |
+
+Neither the drills nor `retry-storm` have run since then.
