@@ -16,7 +16,7 @@ Work that begins while the range waits for its operator is thus still billed.
 
 **Options that we dropped.** The vouched replica could ask the leader to log a command. But the leader decides keys before that arrives, and a restart forgets the request. Terms are already stored, and reach every leader that relies on the replica.
 
-**Cost.** After a harmless vouch, keys that were first sent before the span's end and never decided get `too_old` too. Marks are made from format 7 on. A key without `first_sent_at` is still taken for new.
+**Cost.** After a harmless vouch, keys that were first sent before the span's end and never decided get `too_old` too. A key without `first_sent_at` is still taken for new.
 
 **Changed test.** The simulation's vouches lose nothing, and its audits follow every key to a decision. So its callers now resend a key that got this refusal with a later `first_sent_at` (`HarmlessVouches`). Any other early `too_old` is still a violation.
 

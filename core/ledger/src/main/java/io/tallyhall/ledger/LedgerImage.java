@@ -40,7 +40,6 @@ public final class LedgerImage {
     HISTORY,
     PLAN,
     LATE_ROW,
-    LOSS_MARK,
     PURGED_PERIODS;
 
     private LedgerPart<?> partOf(Ledger ledger) {
@@ -48,7 +47,6 @@ public final class LedgerImage {
         case ACCOUNT -> ledger.accounts();
         case HOLD, WAITING_COMMIT -> ledger.holds();
         case PENDING_CLAIMS, VERDICTS, LATE_ROW -> ledger.claims();
-        case LOSS_MARK -> ledger.lossMark();
         case PURGED_PERIODS -> ledger.purgedPeriods();
         case PLAN -> ledger.plans();
         case HISTORY -> ledger.histories();
@@ -70,8 +68,13 @@ public final class LedgerImage {
       head.u8(ledger.isUpgraded() ? FORMAT_WITH_DEBTS : FORMAT_WITHOUT_DEBTS)
           .varint(ledger.timeMs());
     }
-    if (!ledger.restoreState().equals(RestoreState.NONE)) {
-      ledger.restoreState().write(head);
+    boolean isMarked = ledger.lossMark().isSet();
+    if (isMarked || !ledger.restoreState().equals(RestoreState.NONE)) {
+      ledger.restoreState().write(head, isMarked);
+    }
+    if (isMarked) {
+      // Earlier releases ignore the end of the head, so a mark needs no new format.
+      ledger.lossMark().write(head);
     }
     parts = ledger.parts().stream().<Consumer<Writer>>map(LedgerPart::freeze).toList();
   }
@@ -112,6 +115,9 @@ public final class LedgerImage {
     }
     if (head.remaining() > 0) {
       ledger.setRestoreState(ledger.restoreState().joined(RestoreState.read(head)));
+    }
+    if (head.remaining() > 0) {
+      ledger.lossMark().join(head);
     }
     Reader image = new Reader(ledger, format == Version1.FORMAT ? version1 : null, pieces);
     for (ByteReader in = image.get(); in.remaining() > 0; in = image.get()) {

@@ -1,14 +1,14 @@
 package io.tallyhall.ledger;
 
-import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteReader;
-import java.util.function.Consumer;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.OptionalLong;
 
 /**
  * Until when a range may have lost keys, by going on after a vouch or on old disks. The span has no
  * start, since a key may be first sent long before it is decided.
  */
-public final class LossMark implements LedgerPart<LossMark> {
+public final class LossMark {
   /** A caller whose clock is this far ahead still falls within the span. */
   private static final long CLOCK_SLACK_MS = 60_000;
 
@@ -19,9 +19,14 @@ public final class LossMark implements LedgerPart<LossMark> {
 
   private long endsBeforeStampMs;
 
-  /** Commits that were made at least that long ago may be lost. */
-  public void note(long millisSince) {
-    open(Math.max(0, millisSince - CLOCK_SLACK_MS));
+  /**
+   * Commits that were made at least that long ago may be lost. Without a time the news is old, but
+   * it has left no mark if this replica or its leader then ran release 0.6.0.
+   */
+  public void note(OptionalLong millisSince) {
+    if (millisSince.isPresent() || !isSet()) {
+      open(Math.max(0, millisSince.orElse(0) - CLOCK_SLACK_MS));
+    }
   }
 
   public boolean awaitsStamp() {
@@ -45,8 +50,11 @@ public final class LossMark implements LedgerPart<LossMark> {
     awaitsStamp = true;
   }
 
-  @Override
-  public LossMark cut(Ledger ledger, Bounds upper, long generation) {
+  boolean isSet() {
+    return awaitsStamp || untilMs != 0;
+  }
+
+  LossMark copy() {
     var copy = new LossMark();
     copy.untilMs = untilMs;
     copy.awaitsStamp = awaitsStamp;
@@ -54,27 +62,15 @@ public final class LossMark implements LedgerPart<LossMark> {
     return copy;
   }
 
-  @Override
-  public Consumer<LedgerImage.Writer> freeze() {
-    long until = untilMs;
-    long opened = awaitsStamp ? endsBeforeStampMs + 1 : 0;
-    return until == 0 && opened == 0
-        ? _ -> {}
-        : image -> image.begin(LedgerImage.Item.LOSS_MARK).varint(until).varint(opened);
+  void write(ByteWriter out) {
+    out.varint(untilMs).varint(awaitsStamp ? endsBeforeStampMs + 1 : 0);
   }
 
-  @Override
-  public void join(LedgerImage.Item item, LedgerImage.Reader image) {
-    ByteReader in = image.get();
+  void join(ByteReader in) {
     untilMs = Math.max(untilMs, in.varint());
     long opened = in.varint();
     if (opened > 0) {
       open(opened - 1);
     }
-  }
-
-  @Override
-  public long heapBytes() {
-    return 0;
   }
 }

@@ -95,13 +95,14 @@ public record RestoreState(
     return new RestoreState(phase, backup, finishedAtMs, lostKeys, others);
   }
 
-  /** It must end its piece. Lost keys exist only from cluster format 3 on, and pieces from 7. */
-  void write(ByteWriter out) {
+  /** Lost keys exist only from cluster format 3 on, and pieces from 7. */
+  void write(ByteWriter out, boolean isFollowed) {
+    boolean listsPieces = isFollowed || !arriving.pieces().isEmpty();
     out.u8(phase.ordinal()).fixed64(backup).varint(finishedAtMs);
-    if (!lostKeys.isEmpty() || !arriving.pieces().isEmpty()) {
+    if (!lostKeys.isEmpty() || listsPieces) {
       out.list(lostKeys, LostKeys::write);
     }
-    if (!arriving.pieces().isEmpty()) {
+    if (listsPieces) {
       out.list(arriving.pieces(), RestoreItem.OfAccountPiece::writeFields);
     }
   }

@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 
 /** One log entry. Nobody changes {@code command} once it is proposed. */
 public record Entry(long term, long index, int kind, byte[] command) {
-  /** Opens a leader's term. It may have a {@link #signer}, and {@link #millisSinceALoss}. */
+  /** Opens a leader's term. It may have a {@link #signer}, or {@link #millisSinceALoss}. */
   public static final int NO_OP = 0;
 
   /** Holds a {@link Membership}. */
@@ -26,8 +26,9 @@ public record Entry(long term, long index, int kind, byte[] command) {
     return new ByteWriter().fixed64(signer).toArray();
   }
 
-  static byte[] afterALoss(long signer, long millisSince) {
-    return new ByteWriter().fixed64(signer).varint(millisSince).toArray();
+  /** Longer than a signature, so that a release without marks takes it for an empty entry. */
+  static byte[] afterALoss(long millisSince) {
+    return new ByteWriter().fixed64(History.UNSIGNED).varint(millisSince).toArray();
   }
 
   /** If commits may be missing before this entry: they were made at least this much earlier. */
@@ -39,7 +40,7 @@ public record Entry(long term, long index, int kind, byte[] command) {
 
   /** See {@link History}. */
   long signer() {
-    return kind == NO_OP && command.length >= Long.BYTES
+    return kind == NO_OP && command.length == Long.BYTES
         ? new ByteReader(command).fixed64()
         : History.UNSIGNED;
   }

@@ -87,9 +87,8 @@ final class LeaderState {
    */
   private void markPossibleLoss() {
     long millisSince = log.membership().voters().size() == 1 ? 0 : host.millisSinceAnyStart();
-    long signer = owesSignature ? incarnation : History.UNSIGNED;
-    owesSignature = false;
-    propose(Entry.NO_OP, Entry.afterALoss(signer, millisSince));
+    propose(Entry.NO_OP, Entry.afterALoss(millisSince));
+    signIfOwed();
   }
 
   /** Returns whether it proposed an entry. */

@@ -21,11 +21,6 @@ public interface RaftHost {
     return true;
   }
 
-  /** Whether every node applies {@link Entry#millisSinceALoss}. Once true, it stays so. */
-  default boolean readLossMarks() {
-    return true;
-  }
-
   /** For at least this long, neither this node nor one that it has heard has begun a new life. */
   default long millisSinceAnyStart() {
     return 0;

@@ -287,9 +287,7 @@ final class Role {
 
   /** See {@link Terms}. */
   void notePossibleLoss() {
-    if (host.readLossMarks()) {
-      observe(Terms.nextEra(durability.term()));
-    }
+    observe(Terms.nextEra(durability.term()));
   }
 
   /** Takes on a later term. Returns whether {@code seen} is now the current one. */

@@ -27,6 +27,10 @@ public final class Terms {
     return (term / ERA + 1) * ERA;
   }
 
+  public static boolean followsALoss(long term) {
+    return isOfALaterEra(term, 0);
+  }
+
   static boolean isOfALaterEra(long term, long than) {
     return term >= nextEra(than);
   }

@@ -32,12 +32,12 @@ class BorrowedBugsTest {
   @Test
   void microRaft2_aRefusedPreVoteRaisesTheTermSoElectionsEnd() {
     var group = new TestGroup(3);
-    // The vouches below would otherwise raise both terms by themselves.
-    group.marksLosses = false;
+    // Each vouch below raises its node's term by an era, which must leave them apart.
+    long laterTerm = Terms.nextEra(100);
     group.isolate(2);
     group.commit(1, "only on 1 and 3");
     group.nodes.forEach(TestNode::crash);
-    group.node(2).disk.write(new Vote(Terms.nextElection(100), 2));
+    group.node(2).disk.write(new Vote(laterTerm, 2));
     group.node(2).crash(1);
     group.heal();
     for (long node : List.of(1L, 2L)) {
@@ -48,7 +48,7 @@ class BorrowedBugsTest {
     TestNode leader = group.awaitLeader();
 
     assertThat(leader.id).isEqualTo(1);
-    assertThat(leader.raft().term()).isEqualTo(Terms.nextElection(Terms.nextElection(100)));
+    assertThat(leader.raft().term()).isEqualTo(Terms.nextElection(Terms.nextEra(laterTerm)));
   }
 
   @Test

@@ -47,8 +47,6 @@ final class TestGroup {
   /** False stands for a cluster that still has nodes of an earlier release. */
   boolean signs = true;
 
-  boolean marksLosses = true;
-
   private final EventQueue events = new EventQueue();
 
   TestGroup(int voters) {

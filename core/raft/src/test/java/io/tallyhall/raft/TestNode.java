@@ -195,11 +195,6 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   }
 
   @Override
-  public boolean readLossMarks() {
-    return group.marksLosses;
-  }
-
-  @Override
   public boolean readSignatures() {
     return group.signs;
   }

@@ -4,6 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,11 @@ public interface StateMachine {
    */
   default void preview(byte[] command) {}
 
-  /** Applies the news that commands, made at least that long before the next, may be lost. */
-  default void markLoss(long millisSince) {}
+  /**
+   * Precedes each entry that follows a possible loss of commands. The entry that brings the news
+   * says how long before the next command they were made, at least.
+   */
+  default void markLoss(OptionalLong millisSince) {}
 
   /**
    * Applies a split: keeps what lies before the first child and hands over the rest. Each child's

@@ -331,11 +331,6 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   @Override
-  public boolean readLossMarks() {
-    return host.peers().allReadFormat7();
-  }
-
-  @Override
   public long millisSinceAnyStart() {
     return owner.millisSinceAnyStart();
   }

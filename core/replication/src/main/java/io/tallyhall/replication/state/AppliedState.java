@@ -3,6 +3,7 @@ package io.tallyhall.replication.state;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.LogId;
+import io.tallyhall.raft.Terms;
 import io.tallyhall.replication.Seal;
 import io.tallyhall.replication.StateMachine;
 import java.util.ArrayList;
@@ -48,6 +49,9 @@ public final class AppliedState {
 
   /** Returns the children that the entry makes: none unless it is a split. */
   public List<Child> apply(Entry entry, @Nullable Object proposal) {
+    if (Terms.followsALoss(entry.term())) {
+      machine.unwrapped().markLoss(entry.millisSinceALoss());
+    }
     switch (entry.kind()) {
       case COMMAND -> machine.apply(entry.command(), proposal);
       case SPLIT -> {
@@ -57,7 +61,7 @@ public final class AppliedState {
       case ABSORB -> absorb(entry.id(), Absorption.decode(entry.command()));
       case CALL_OFF -> config = config.with(null);
       case Entry.MEMBERSHIP -> config = config.nextGeneration();
-      case Entry.NO_OP -> entry.millisSinceALoss().ifPresent(machine.unwrapped()::markLoss);
+      case Entry.NO_OP -> {}
       default -> throw new IllegalStateException("unknown kind of entry: " + entry.kind());
     }
     return List.of();
