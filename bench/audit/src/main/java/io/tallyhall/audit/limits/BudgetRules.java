@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 /** P5 and P8 for one period of one limit: nothing is allowed beyond it, or denied within it. */
 final class BudgetRules {
   private final PeriodBounds period;
-  private final SizeBounds size;
   private final AuditSettings settings;
   private final PeriodReporter reporter;
   private final Findings.Tally tally;
@@ -20,7 +19,6 @@ final class BudgetRules {
     this.period = period;
     this.settings = settings;
     this.reporter = reporter;
-    size = period.size;
     tally = reporter.tally();
   }
 
@@ -90,7 +88,7 @@ final class BudgetRules {
 
   private void shortfall(long from, long to, long amount) {
     tally.denialsJudged++;
-    long least = size.least(from, to);
+    long least = period.leastLimit(from, to);
     long taken = period.mostTaken(from, to) - amount;
     if (taken < least) {
       tally.wrongDenials++;
@@ -104,7 +102,7 @@ final class BudgetRules {
 
   private void denial(long from, long to, long amount, long[] asking) {
     tally.denialsJudged++;
-    long least = size.least(from, to);
+    long least = period.leastLimit(from, to);
     long taken = period.mostTaken(from, to);
     if (taken + amount <= least) {
       tally.wrongDenials++;
@@ -137,7 +135,8 @@ final class BudgetRules {
         .ifPresent(last -> tally.unspent += Math.max(0, last.limit() - last.used() - last.held()));
     for (int second = 0; second < seconds; second++) {
       long tick = settings.tick(TimeUnit.SECONDS.toNanos(second + 1L));
-      tally.addUnspent(second, Math.max(0, size.least(tick, tick) - period.knownTaken(tick)));
+      tally.addUnspent(
+          second, Math.max(0, period.leastLimit(tick, tick) - period.knownTaken(tick)));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tallyhall.audit.limits;
 
+import io.tallyhall.api.Rules;
 import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.limits.FactLog.Kind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -50,6 +51,28 @@ final class PeriodBounds {
       }
     }
     return most;
+  }
+
+  /** Everything fits up to this. A cut takes nothing from a grant. */
+  long leastLimit(long from, long to) {
+    long granted = size.leastGranted(from);
+    long least = size.least(from, to);
+    for (SizeBounds.Cut cut : size.cuts) {
+      if (granted > 0 && cut.first() <= to) {
+        least = Math.max(least, leastPaidBySize(Math.min(cut.first() - 1, from), to) + granted);
+      }
+    }
+    return Math.min(least, Rules.MAX_AMOUNT);
+  }
+
+  /** What the size had paid at the tick, less all that the holds of then may have given back. */
+  private long leastPaidBySize(long tick, long until) {
+    long kept = limit.soft ? leastWork(tick) : Math.max(leastUsed(tick), leastTaken(tick, until));
+    long freed = most(Kind.FREED, until) - ended(Kind.FREED, tick) + limit.inDoubt;
+    // A soft limit's holds yield to a cut while they are still open.
+    long givenBack = Math.min(mostHeld(tick, tick), limit.soft ? Long.MAX_VALUE : freed);
+    long put = size.leastPut(tick, tick);
+    return Math.max(Math.min(kept, put - givenBack), Math.min(kept - size.mostGranted(tick), put));
   }
 
   /** The least that was used or held at every moment between the ticks, repayments aside. */

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The least and the most that a limit's size plus its grants can have been in one period. A cut
- * leaves the period's limit at what is used and held.
+ * The least and the most that a limit's size plus its grants can have been in one period. {@link
+ * PeriodBounds} adds what a cut could not take.
  */
 final class SizeBounds {
   /** A size that was put between {@code first} and {@code heard}, and replaced by {@code last}. */
@@ -68,13 +68,18 @@ final class SizeBounds {
   }
 
   long least(long from, long to) {
+    return Math.min(leastPut(from, to) + leastGranted(from), Rules.MAX_AMOUNT);
+  }
+
+  /** The size without its grants. */
+  long leastPut(long from, long to) {
     long least = Rules.MAX_AMOUNT;
     for (Span span : spans) {
       if (mayBeInForce(span, from, to)) {
         least = Math.min(least, span.size);
       }
     }
-    return Math.min(least + granted.atLeast(from), Rules.MAX_AMOUNT);
+    return least;
   }
 
   long most(long from, long to) {
@@ -85,6 +90,10 @@ final class SizeBounds {
       }
     }
     return most + granted.atMost(to);
+  }
+
+  long leastGranted(long from) {
+    return granted.atLeast(from);
   }
 
   long mostGranted(long to) {

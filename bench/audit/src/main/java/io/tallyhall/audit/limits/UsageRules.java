@@ -119,7 +119,7 @@ final class UsageRules {
     long from = read.from();
     long to = read.to();
     long most = Math.max(period.size.most(from, to), mostKeptFromCuts(read));
-    return atLeast(read, Promise.P2, "limit", read.limit(), period.size.least(from, to))
+    return atLeast(read, Promise.P2, "limit", read.limit(), period.leastLimit(from, to))
         && atMost(read, Promise.P2, "limit", read.limit(), most);
   }
 

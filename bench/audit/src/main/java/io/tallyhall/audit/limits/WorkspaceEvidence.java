@@ -96,7 +96,7 @@ public final class WorkspaceEvidence {
     for (int i = 0; i < growth.periods.size(); i++) {
       PeriodBounds period = requireNonNull(bounds.get(growth.periods.get(i)));
       long leastRoom =
-          period.size.least(growth.from, growth.to) - period.mostTaken(growth.from, growth.to);
+          period.leastLimit(growth.from, growth.to) - period.mostTaken(growth.from, growth.to);
       if (!period.limit.soft && growth.amounts.get(i) > Math.max(0, leastRoom)) {
         return false;
       }
@@ -120,7 +120,7 @@ public final class WorkspaceEvidence {
       long leastRoom =
           period.limit.soft
               ? Long.MAX_VALUE
-              : period.size.least(shortfall.from, shortfall.to)
+              : period.leastLimit(shortfall.from, shortfall.to)
                   - (period.mostTaken(shortfall.from, shortfall.to) - shortfall.amount);
       if (leastRoom >= shortfall.amount) {
         determine(shortfall, id, Kind.CHARGED);

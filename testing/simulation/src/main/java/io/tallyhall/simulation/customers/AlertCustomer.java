@@ -126,10 +126,7 @@ final class AlertCustomer {
 
   List<LimitUsage> lackingAlerts() {
     return Stream.concat(rows.stream(), laterRows.stream())
-        .filter(
-            row ->
-                !alerts.isComplete(name, row, hasLostCredit(row) ? List.of() : ALERT_AT)
-                    || !hasItsDenials(row))
+        .filter(row -> !alerts.isComplete(name, row, thresholdsToJudge(row)) || !hasItsDenials(row))
         .toList();
   }
 
@@ -151,8 +148,12 @@ final class AlertCustomer {
     require(creditSpent <= credit, rows + " spent more than the credit of " + credit);
   }
 
-  private boolean hasLostCredit(LimitUsage row) {
-    return row.soft() && row.closed() && credit > 0;
+  /** An ended period no longer shows the credit that moved on, so it is held to all there was. */
+  private List<Integer> thresholdsToJudge(LimitUsage row) {
+    long limit = row.soft() && row.closed() ? SOFT_SIZE + credit : row.limit();
+    return ALERT_AT.stream()
+        .filter(percent -> (row.used() + row.overage()) * 100 >= limit * percent)
+        .toList();
   }
 
   /** A denial after the last rise must have an alert with the last limit. */

@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.customers;
 
+import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.api.Amounts;
@@ -26,9 +27,31 @@ final class StreamingCustomer {
   private static final String METER = PriceList.METER;
   private static final long TTL_MS = 600_000;
   private static final long MINUTE_MS = 60_000;
+  private static final long CLOCK_ERROR_MS = 1_000;
 
   /** An amount that was asked for, or may have taken credit, between two of the world's stamps. */
-  private record Flow(long start, long end, long amount) {}
+  private record Flow(long start, long end, long amount) {
+    boolean overlaps(Flow other) {
+      return start < other.end && end > other.start;
+    }
+  }
+
+  /** {@code givenAt} and {@code takenBackFrom} are stamps of the world. */
+  private static final class TopUp {
+    final Request.Grant grant;
+    final long givenAt;
+    long takenBackFrom = Long.MAX_VALUE;
+    long spent;
+
+    TopUp(Request.Grant grant, long givenAt) {
+      this.grant = grant;
+      this.givenAt = givenAt;
+    }
+
+    long surelyAddsDuring(Flow call) {
+      return givenAt > call.start ? 0 : takenBackFrom < call.end ? spent : grant.amount();
+    }
+  }
 
   final String name;
   private final World world;
@@ -39,8 +62,9 @@ final class StreamingCustomer {
   private final List<Flow> released = new ArrayList<>();
   private final List<Flow> denied = new ArrayList<>();
   private final List<LimitUsage> bills = new ArrayList<>();
-  private final List<Request.Grant> topUps = new ArrayList<>();
-  private long spentOfTopUps;
+  private final List<TopUp> topUps = new ArrayList<>();
+  private final List<Flow> turns = new ArrayList<>();
+  private final List<Flow> notGrown = new ArrayList<>();
   private long anchorMs;
   private boolean soft;
   private int openHolds;
@@ -65,7 +89,8 @@ final class StreamingCustomer {
 
   void turnSoftOrHard() {
     soft = !soft;
-    put(() -> {});
+    long start = world.stamp();
+    put(() -> turns.add(new Flow(start, world.stamp(), 0)));
   }
 
   /** It may be taken back while holds and work are spending it. */
@@ -75,8 +100,10 @@ final class StreamingCustomer {
         grant,
         answer -> {
           require(answer instanceof Answer.Granted, grant + " got " + answer);
-          topUps.add(grant);
+          TopUp topUp = new TopUp(grant, world.stamp());
+          topUps.add(topUp);
           if (random.chance(0.5)) {
+            topUp.takenBackFrom = world.stamp();
             callers.askUndated(new Request.TakeBack(name, METER, grant.key()), _ -> {});
           }
         });
@@ -104,27 +131,49 @@ final class StreamingCustomer {
 
   /** Once every call has its answer. */
   void check() {
+    callers.ask(
+        new Request.ReadUsage(name, null),
+        answer ->
+            readWhatIsLeft(
+                left -> {
+                  LimitUsage current = ((Answer.Usage) answer).limits().getFirst();
+                  require(current.overage() == 0 || left == 0, left + " are left in " + current);
+                  takeBackTopUpsFrom(0);
+                }));
+  }
+
+  private void checkRefusals() {
     for (Flow denial : denied) {
-      long taken =
-          sum(
-              Stream.concat(work.stream(), released.stream())
-                  .filter(flow -> flow.start < denial.end && flow.end > denial.start));
-      require(taken + denial.amount > credit, denial + " was denied beside " + taken);
+      long all = credit + topUps.stream().mapToLong(it -> it.surelyAddsDuring(denial)).sum();
+      long taken = mostTakenDuring(denial);
+      require(
+          taken + denial.amount > all,
+          "%s was denied with %d of %d taken".formatted(denial, taken, all));
     }
-    takeBackTopUpsFrom(0);
+    // A top-up may be too late for the hold's period. What was taken includes the growth.
+    for (Flow hold : notGrown) {
+      require(
+          mostTakenDuring(hold) > credit || turns.stream().anyMatch(hold::overlaps),
+          hold + " did not grow beside " + mostTakenDuring(hold));
+    }
+  }
+
+  private long mostTakenDuring(Flow call) {
+    return sum(Stream.concat(work.stream(), released.stream()).filter(call::overlaps));
   }
 
   /** With no hold open, each answer is all that no work has spent. */
   private void takeBackTopUpsFrom(int index) {
     if (index == topUps.size()) {
+      checkRefusals();
       readBillsFrom(anchorMs - MINUTE_MS);
       return;
     }
-    Request.Grant grant = topUps.get(index);
+    TopUp topUp = topUps.get(index);
     callers.askUndated(
-        new Request.TakeBack(name, METER, grant.key()),
+        new Request.TakeBack(name, METER, topUp.grant.key()),
         answer -> {
-          spentOfTopUps += grant.amount() - ((Answer.TakenBack) answer).amount();
+          topUp.spent = topUp.grant.amount() - ((Answer.TakenBack) answer).amount();
           takeBackTopUpsFrom(index + 1);
         });
   }
@@ -138,22 +187,41 @@ final class StreamingCustomer {
             bills.addAll(usage.limits());
             readBillsFrom(atMs + MINUTE_MS);
           } else {
-            callers.ask(
-                new Request.ListGrants(name, METER), left -> checkBills((Answer.Balances) left));
+            readWhatIsLeft(this::checkBills);
           }
         });
   }
 
-  private void checkBills(Answer.Balances balances) {
+  private void readWhatIsLeft(LongConsumer left) {
+    callers.ask(
+        new Request.ListGrants(name, METER),
+        answer ->
+            left.accept(
+                ((Answer.Balances) answer)
+                    .grants().stream().mapToLong(Answer.Balance::left).sum()));
+  }
+
+  private void checkBills(long left) {
     long used = bills.stream().mapToLong(LimitUsage::used).sum();
     long overage = bills.stream().mapToLong(LimitUsage::overage).sum();
-    long left = balances.grants().stream().mapToLong(Answer.Balance::left).sum();
+    long spentOfTopUps = topUps.stream().mapToLong(topUp -> topUp.spent).sum();
     require(
         used + overage == sum(work.stream()) && used + left == credit + spentOfTopUps,
         "%d were done and %d are left, but it reads %s".formatted(sum(work.stream()), left, bills));
     require(
-        overage == 0 || left <= sum(released.stream()),
+        overage == 0 || left <= sum(released.stream().filter(this::mayHaveOutlastedABill)),
         "%d are left beside the overage of %s".formatted(left, bills));
+  }
+
+  /**
+   * A hold's credit repays the overage of its own bill and of the current one. So it can miss only
+   * a bill that began after the hold and ended before its release.
+   */
+  private boolean mayHaveOutlastedABill(Flow hold) {
+    long periodEnds =
+        Math.floorDiv(hold.end / MILLI + CLOCK_ERROR_MS - anchorMs, MINUTE_MS)
+            - Math.floorDiv(hold.start / MILLI - CLOCK_ERROR_MS - anchorMs, MINUTE_MS);
+    return periodEnds + turns.stream().filter(hold::overlaps).count() > 1;
   }
 
   private void end(String key, long start, long held) {
@@ -180,7 +248,12 @@ final class StreamingCustomer {
     if (random.chance(0.3)) {
       callers.askUndated(
           Request.Decide.report(name, key, tokens(held), TTL_MS).growingTo(tokens(total)),
-          _ -> commit.run());
+          answer -> {
+            if (answer instanceof Answer.Reported it && Boolean.FALSE.equals(it.grown())) {
+              notGrown.add(new Flow(start, world.stamp(), total));
+            }
+            commit.run();
+          });
     } else {
       commit.run();
     }

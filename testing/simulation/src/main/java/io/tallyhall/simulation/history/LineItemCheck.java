@@ -7,7 +7,6 @@ import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitUsage;
-import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.Request;
@@ -21,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -31,11 +29,14 @@ import org.jspecify.annotations.Nullable;
 public final class LineItemCheck {
   private static final Labels OTHER = Labels.of("model", "other");
 
+  /** A row that came after {@code complete_through} had passed its {@code decided_at}. */
+  public record Overtaken(FeedRow row, long completeThroughMs) {}
+
   /** All parts of one workspace's feed, or with none of the whole. */
   private record Readers(
       @Nullable String workspace,
       Supplier<List<FeedRow>> rows,
-      Supplier<List<FeedRow>> overtaken) {}
+      Supplier<List<Overtaken>> overtaken) {}
 
   private final Map<String, Long> itemisingFrom = new HashMap<>();
   private final List<Readers> readers = new ArrayList<>();
@@ -50,7 +51,9 @@ public final class LineItemCheck {
   }
 
   public void noteReaders(
-      @Nullable String workspace, Supplier<List<FeedRow>> rows, Supplier<List<FeedRow>> overtaken) {
+      @Nullable String workspace,
+      Supplier<List<FeedRow>> rows,
+      Supplier<List<Overtaken>> overtaken) {
     readers.add(new Readers(workspace, rows, overtaken));
   }
 
@@ -73,16 +76,13 @@ public final class LineItemCheck {
       Map<String, List<FeedRow>> byKey =
           rows.stream()
               .collect(Collectors.groupingBy(FeedRow::key, TreeMap::new, Collectors.toList()));
-      Set<String> overtaken =
+      Map<String, List<Overtaken>> overtaken =
           team.overtaken.get().stream()
-              .filter(row -> row.workspace().equals(name))
-              .map(FeedRow::key)
-              .collect(Collectors.toSet());
+              .filter(late -> late.row.workspace().equals(name))
+              .collect(Collectors.groupingBy(late -> late.row.key()));
       for (KeyOutcome key : workspace.keys()) {
         if (key.admission != null) {
-          require(
-              key.admission.op() == Op.RESERVE || !overtaken.contains(key.admission.key()),
-              () -> "complete_through passed the row of " + key);
+          checkOvertaken(key, overtaken.getOrDefault(key.admission.key(), List.of()));
           checkKey(
               key,
               key.admission,
@@ -97,6 +97,20 @@ public final class LineItemCheck {
               checkHistory(read, total, rows);
             }
           });
+    }
+  }
+
+  /**
+   * Only a hold's own row is made after its {@code decided_at}, and no later than an answer shows
+   * the hold's end. A late report's row has a {@code decided_at} of its own.
+   */
+  private static void checkOvertaken(KeyOutcome key, List<Overtaken> rows) {
+    for (Overtaken late : rows) {
+      require(
+          key.isHold()
+              && Objects.equals(key.decidedAtMs, late.row.decidedAtMs())
+              && key.settings.earliestAt(late.completeThroughMs) <= key.endingSeenAt,
+          () -> "complete_through passed a row that was made: " + late + key);
     }
   }
 

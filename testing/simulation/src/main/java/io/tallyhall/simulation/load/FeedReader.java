@@ -7,6 +7,7 @@ import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.Status;
+import io.tallyhall.simulation.history.LineItemCheck.Overtaken;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
@@ -33,7 +34,7 @@ public final class FeedReader {
   /** Since it last began without a cursor. */
   private final Set<String> given = new HashSet<>();
 
-  private final List<FeedRow> overtaken = new ArrayList<>();
+  private final List<Overtaken> overtaken = new ArrayList<>();
 
   private @Nullable String cursor;
   private long completeThroughMs;
@@ -51,8 +52,7 @@ public final class FeedReader {
     return rows.values();
   }
 
-  /** The rows that came after {@code complete_through} had passed their {@code decided_at}. */
-  List<FeedRow> overtaken() {
+  List<Overtaken> overtaken() {
     return overtaken;
   }
 
@@ -106,7 +106,7 @@ public final class FeedReader {
   private void take(FeedRow row) {
     world.reached("feed row " + row.type());
     if (row.decidedAtMs() < completeThroughMs) {
-      overtaken.add(row);
+      overtaken.add(new Overtaken(row, completeThroughMs));
     }
     require(given.add(row.id()), "this row came twice: " + row);
     require(
