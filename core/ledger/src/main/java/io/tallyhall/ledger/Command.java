@@ -1,6 +1,7 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
@@ -275,12 +276,22 @@ public sealed interface Command {
    * A {@link Request.PutLimit}, {@link Request.DeleteLimit} or {@link Request.Grant}.
    *
    * @param period a PUT's current period; null if its leader does not know the time zone
+   * @param periodsSpec what its leader took a PUT to mean that leaves fields out
    * @param version1 whether it is a PUT or DELETE of version 1, under which a raise could lower the
    *     cap, and the account remembered even a refusal
    */
   record Change(
-      Position home, Request.OnWorkspace request, @Nullable Period period, boolean version1)
+      Position home,
+      Request.OnWorkspace request,
+      @Nullable Period period,
+      @Nullable LimitSpec periodsSpec,
+      boolean version1)
       implements OnLimits {
+
+    public Change(
+        Position home, Request.OnWorkspace request, @Nullable Period period, boolean version1) {
+      this(home, request, period, null, version1);
+    }
 
     public Change(Position home, Request.OnWorkspace request) {
       this(home, request, null, false);

@@ -67,7 +67,10 @@ final class LimitChanges {
     Request.PutLimit put = filled.put();
     LimitSet limitSet = account.limitSet();
     Limit same = limitSet.find(put.name(), put.spec());
-    if (same == null && change.period() == null) {
+    if (change.periodsSpec() != null && !change.periodsSpec().isSameLimitAs(put.spec())) {
+      // Another change has come between, so the leader's period may be of another calendar.
+      return null;
+    } else if (same == null && change.period() == null) {
       return LimitSet.UNKNOWN_ZONE;
     }
     Limit live = limitSet.live(put.name());

@@ -34,7 +34,8 @@ final class LimitCommandCodec {
       case PUT_OMITTING -> {
         Request.PutLimit put = readPut(false, in);
         Period period = in.optional(Period::read);
-        yield new Command.Change(at, put.omitting(Omitted.read(in)), period, false);
+        yield new Command.Change(
+            at, put.omitting(Omitted.read(in)), period, in.optional(LimitSpec::read), false);
       }
       case OPEN ->
           new Command.Open(at, in.string(), in.upTo(LimitSet.MAX_LIMITS_EVER), Period.read(in));
@@ -76,6 +77,7 @@ final class LimitCommandCodec {
         }
         if (tag == Tag.PUT_OMITTING) {
           put.omitted().write(out);
+          out.optional(change.periodsSpec(), LimitSpec::write);
         }
       }
       case Request.DeleteLimit delete -> {

@@ -37,19 +37,17 @@ public final class Refunds {
     return ids;
   }
 
-  /** If they differ, each name that stood on both sides counts once. Work always met some limit. */
+  /**
+   * From cluster format 7, no key follows a change in the same millisecond. An older key may have,
+   * but it always met some limit.
+   */
   private static List<Limit> metAmong(List<Limit> limits, long beforeMs, long afterMs) {
     List<Limit> before = standingAt(limits, beforeMs);
     List<Limit> after = standingAt(limits, afterMs);
-    List<String> names = before.stream().map(Limit::name).toList();
-    List<Limit> lasting = after.stream().filter(limit -> names.contains(limit.name())).toList();
     // A limit that was often deleted has forgotten when.
     List<Limit> possible =
         limits.stream().filter(limit -> limit.mayBeLiveFrom(beforeMs) <= afterMs).limit(1).toList();
-    return Stream.of(lasting, after, before)
-        .filter(met -> !met.isEmpty())
-        .findFirst()
-        .orElse(possible);
+    return Stream.of(before, after).filter(met -> !met.isEmpty()).findFirst().orElse(possible);
   }
 
   private static List<Limit> standingAt(List<Limit> limits, long timeMs) {

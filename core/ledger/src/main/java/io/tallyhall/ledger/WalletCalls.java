@@ -41,8 +41,8 @@ record WalletCalls(Ledger ledger, Account account) {
       inBudget.run();
     }
     // A plain charge must leave the same state with a ChargeRows row as without.
-    if (keeper != null && (call instanceof Claim || route != WalletRoute.BY_BUDGET)) {
-      keeper.noteKeyAt(call.timeMs());
+    if (call instanceof Claim || route != WalletRoute.BY_BUDGET) {
+      WalletKeeper.noteKey(account, limit, call.timeMs());
     }
     return route == WalletRoute.BY_WALLET;
   }

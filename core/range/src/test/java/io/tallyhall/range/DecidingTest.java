@@ -30,8 +30,8 @@ class DecidingTest {
     rig.slowDisk = false;
     rig.diskReads.forEach(Runnable::run);
 
-    assertThat(rig.await(original)).isEqualTo(new Answer.Allowed(Rig.START_MS, null, false));
-    assertThat(rig.await(hedge)).isEqualTo(new Answer.Allowed(Rig.START_MS, null, true));
+    assertThat(rig.await(original)).isEqualTo(new Answer.Allowed(rig.millis(), null, false));
+    assertThat(rig.await(hedge)).isEqualTo(new Answer.Allowed(rig.millis(), null, true));
     assertThat(rig.usage().used()).isEqualTo(10);
   }
 
@@ -199,10 +199,11 @@ class DecidingTest {
 
   @Test
   void aHoldCannotBeExtendedBeyondADay() {
+    long reservedAtMs = rig.millis();
     rig.reserve("a", 10, 60_000);
     rig.pass(500);
     assertThat(rig.ask(Decide.extend(SHOP, "a", Rules.MAX_TTL_MS)))
-        .isEqualTo(new Answer.Extended(Rig.START_MS + Rules.MAX_TTL_MS));
+        .isEqualTo(new Answer.Extended(reservedAtMs + Rules.MAX_TTL_MS));
   }
 
   @Test

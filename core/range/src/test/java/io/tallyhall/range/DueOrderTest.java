@@ -164,10 +164,12 @@ class DueOrderTest {
   }
 
   @Test
-  void creditPassesThroughALimitThatLastsForOneEntry() {
+  void creditPassesThroughALimitThatLastsForOneMillisecond() {
     begin("prepaid", 1);
     grant("paid", 2_000, Answer.NEVER);
+    rig.tick(1);
     rig.send(put(SOFT, 0).replacing());
+    rig.tick(1);
     rig.send(Decide.reserve(SHOP, "held", tokens(152), HOUR_MS));
     rig.send(put(HARD, 0).replacing());
     rig.pass(200);

@@ -321,6 +321,8 @@ class PlansTest {
         .isEqualTo(Status.NO_LIMIT);
     assertThat(rig.ask(Request.Decide.check(SHOP, tokens(101))))
         .isInstanceOf(Answer.Denied.class)
+        .usingRecursiveComparison()
+        .ignoringFields("decidedAtMs")
         .isEqualTo(rig.charge("k", 101));
   }
 
@@ -334,6 +336,8 @@ class PlansTest {
 
     assertThat(rig.ask(Request.Decide.check(SHOP, tokens(101))))
         .isInstanceOf(Answer.Denied.class)
+        .usingRecursiveComparison()
+        .ignoringFields("decidedAtMs")
         .isEqualTo(rig.charge("k", 101));
   }
 

@@ -275,8 +275,13 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
             }));
   }
 
+  /** No key is decided in the millisecond in which a limit has come or gone, so that one passes. */
   Answer ask(Request request) {
-    return await(send(request));
+    Answer answer = await(send(request));
+    if (request instanceof Request.LimitChange) {
+      skippedMs++;
+    }
+    return answer;
   }
 
   Answer await(List<Answer> answers) {

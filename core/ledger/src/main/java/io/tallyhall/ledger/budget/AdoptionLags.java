@@ -88,6 +88,10 @@ record AdoptionLags(List<Span> spans, long droppedUntilMs, long longestDroppedMs
         : new AdoptionLags(List.copyOf(kept), untilMs, longestMs);
   }
 
+  boolean endAt(long timeMs) {
+    return !spans.isEmpty() && spans.getLast().time.endMs() == timeMs;
+  }
+
   boolean isEmpty() {
     return spans.isEmpty() && droppedUntilMs == 0;
   }

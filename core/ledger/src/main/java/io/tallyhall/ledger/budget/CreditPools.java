@@ -121,7 +121,7 @@ public record CreditPools(Account account) {
       return Answer.NEVER;
     }
     long endMs = heir.id() == place.limit.id() ? place.allotment.period().endMs() : 0;
-    return Math.max(Math.max(endMs, heir.liveSinceMs()), place.credits().movedAtMs());
+    return Math.max(Math.max(endMs, heir.lastSwitchMs()), place.credits().movedAtMs());
   }
 
   /**

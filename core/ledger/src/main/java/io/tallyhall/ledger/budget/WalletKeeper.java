@@ -75,9 +75,12 @@ public final class WalletKeeper {
     return knows;
   }
 
-  /** For a key that is later than {@link #countOpenSpan} would suppose. */
-  public void noteKeyAt(long timeMs) {
-    purse.noteKeyAt(timeMs);
+  /** A holder's clock may be ahead of home's, so even a wallet that is yet to open must know. */
+  public static void noteKey(Account home, int limit, long keyMs) {
+    Purse purse = home.wallets().purseOf(home.limitSet().limit(limit));
+    if (purse != null) {
+      purse.noteKeyAt(keyMs);
+    }
   }
 
   /**
@@ -194,6 +197,9 @@ public final class WalletKeeper {
   void goOnWith(Limit limit, Allotment pool) {
     Terms terms = termsOf(limit, pool.period(), pool.pool().size());
     wallet.enter(terms, null, purse.nextSpan());
+    if (!limit.live()) {
+      wallet.stopRollover();
+    }
     requireCount();
     if (!pool.talliedUsage().equals(Usage.NONE)) {
       purse.noteKeyAt(entryMs);
@@ -224,6 +230,14 @@ public final class WalletKeeper {
     Limit own = home.limitSet().limit(purse.limit);
     Limit live = home.limitSet().live(own.name());
     return live != null && live.inheritsCreditOf(own) ? live : null;
+  }
+
+  /** Whether no other of its limits has been put since. A deletion closes no span. */
+  boolean wasPutLast(Limit limit) {
+    return limit.live()
+        || home.limitSet().namesakes(limit.name()).stream()
+            .filter(other -> other.id() != limit.id() && other.inheritsCreditOf(limit))
+            .allMatch(other -> other.version() < limit.version());
   }
 
   private void requireCount() {

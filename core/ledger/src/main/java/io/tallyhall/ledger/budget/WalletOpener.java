@@ -29,7 +29,7 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
    */
   public static OptionalLong instantFor(Account home, String name, long nowMs) {
     Limit live = home.limitSet().live(name);
-    long pastMs = live == null ? 0 : live.liveSinceMs();
+    long pastMs = live == null ? 0 : live.lastSwitchMs();
     long dueMs = Answer.NEVER;
     for (CreditPools.Place place : home.credits().withGrants(name)) {
       dueMs = Math.min(dueMs, home.credits().dueAtMs(place));
@@ -170,11 +170,11 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
       Period period = place.allotment().period();
       if (period.startMs() > atMs && !period.isEndless()) {
         place.allotment().dropGrants();
-        keeper.noteKeyAt(place.allotment().talliedUsage().equals(Usage.NONE) ? 0 : entryMs);
+        keeper.purse.noteKeyAt(place.allotment().talliedUsage().equals(Usage.NONE) ? 0 : entryMs);
+      } else if (period.contains(atMs) && keeper.wasPutLast(place.limit()) && fitsItsSize(place)) {
+        plain = place;
       } else if (!place.limit().live() || !period.contains(atMs)) {
         begun.add(place);
-      } else if (fitsItsSize(place)) {
-        plain = place;
       } else {
         begun.add(place);
         current = Wallets.keyOf(place.limit().id(), place.allotment());

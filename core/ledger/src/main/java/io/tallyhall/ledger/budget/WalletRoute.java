@@ -36,7 +36,7 @@ public enum WalletRoute {
     }
     Tally.Stage stage = own.peekTally().stage;
     if (stage == Tally.Stage.ABSENT && !account.wallets().isAhead(limit, own)) {
-      return BY_BUDGET;
+      return !use.isOnHold() && account.wallets().isBehindACut(limit, own) ? NOT_YET : BY_BUDGET;
     } else if (stage == Tally.Stage.ABSENT || mark.dueAtMs() <= atMs) {
       return atMs < own.period().endMs()
           ? aheadOfTheWallet(account, limit, mark, stage, keyMs, atMs)

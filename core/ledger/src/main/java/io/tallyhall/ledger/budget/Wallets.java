@@ -153,6 +153,11 @@ public record Wallets(Account account) {
     return purse != null && period.endMs() <= purse.reachedMs;
   }
 
+  /** Whether a cut has stopped at the usage, and the wallet has yet to close that span. */
+  boolean isBehindACut(int limit, Allotment own) {
+    return own.pool().falls() && !own.pool().isBeingCut() && openFor(limit(limit)) == null;
+  }
+
   /** Whether the wallet has yet to enter that period. */
   boolean isAhead(int limit, Allotment pool) {
     return pool.peekTally().stage == Tally.Stage.ABSENT && pool.period().endMs() > timeOf(limit);

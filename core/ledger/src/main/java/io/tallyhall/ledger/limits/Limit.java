@@ -234,9 +234,14 @@ public record Limit(
         isOfFormat7);
   }
 
-  /** Of a live limit: when it was first put, or last came back. */
-  public long liveSinceMs() {
+  /** When it was first put, or last deleted or put again. */
+  public long lastSwitchMs() {
     return switchesMs().reduce(createdAtMs, Math::max);
+  }
+
+  /** {@link Answer#NEVER} unless it is deleted. */
+  public long liveUntilMs() {
+    return live ? Answer.NEVER : lastSwitchMs();
   }
 
   public boolean hasAlerts() {

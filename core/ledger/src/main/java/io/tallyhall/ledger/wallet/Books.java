@@ -54,6 +54,17 @@ final class Books {
         .orElse(0L);
   }
 
+  /** What the current period's work has taken off that balance. */
+  long rolloverUsedByCurrent() {
+    Tab current = current();
+    if (current == null) {
+      return 0;
+    }
+    Source balance = rollover();
+    return openParts().of(balance)
+        + current.sum(span -> span.parts.of(balance) - pledges(span).of(balance));
+  }
+
   /** The source of the room that refunds of expired credit give that tab. */
   Source refundedRoom(Tab tab) {
     Source room =

@@ -56,9 +56,14 @@ record Endings(Books books, long nextSpan) {
 
   private void end(Predicate<Source> ends) {
     List<Source> ending = books.sources.stream().filter(Source::isLive).filter(ends).toList();
-    if (!ending.isEmpty()) {
+    if (!ending.stream().allMatch(this::isUsedUpForGood)) {
       books.closeSpan(nextSpan);
-      ending.forEach(source -> source.untilSpan = nextSpan);
     }
+    ending.forEach(source -> source.untilSpan = books.spanNumber);
+  }
+
+  private boolean isUsedUpForGood(Source grant) {
+    return grant.left == 0
+        && books.spans().allMatch(span -> span.tab.isFinal() || span.parts.of(grant) == 0);
   }
 }

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.wallet;
 
+import io.tallyhall.api.Rules;
 import java.util.List;
 
 /** Follows every event, so that no room lies idle beside a debt or a grant that it could pay. */
@@ -39,6 +40,13 @@ record Settlement(Books books) {
 
   private void settle(Tab tab) {
     Source size = tab.size;
+    if (tab.soft
+        && tab.isCurrent()
+        && size.left < 0
+        && books.pledges(tab.spans.stream()).of(size) > 0) {
+      // A soft limit's cut stops at what is used, whatever is held.
+      unpledge(tab, Rules.MAX_AMOUNT);
+    }
     new Relief(size, tab.isCurrent() ? size.left : books.room(tab).of(size), tab.spans).apply();
     if (tab.debt() > 0) {
       callBackSize(tab, tab.debt());
@@ -47,11 +55,13 @@ record Settlement(Books books) {
     if (tab.soft && tab.debt() > 0) {
       Parts freed = unpledge(tab, tab.debt());
       // What a size gets back pays for its cut first.
-      freed.set(size, Math.min(freed.of(size), books.spare().of(size)));
+      freed.set(size, Math.clamp(size.left, 0, freed.of(size)));
       books.pay(tab.spans, Span::debt, freed);
     }
     if (size.rollsUpTo > 0 && size.left > 0 && isLastToShareItsSize(tab)) {
-      long most = Math.min(size.rollsUpTo - books.rolledOver(), size.rollsAtMost - size.rolled);
+      // Work that came while a hold was open must make no room for what that hold frees.
+      long balance = books.rolledOver() + books.rolloverUsedByCurrent();
+      long most = Math.min(size.rollsUpTo - balance, size.rollsAtMost - size.rolled);
       roll(size, Math.clamp(most, 0, size.left));
       // What met a full balance must not roll over later, when work has made room.
       size.rollsUpTo = size.left > 0 && size.rolled < size.rollsAtMost ? 0 : size.rollsUpTo;

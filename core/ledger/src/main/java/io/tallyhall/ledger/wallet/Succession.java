@@ -28,13 +28,9 @@ record Succession(Books books, long nextSpan) {
     tab.rollover = terms.rollover();
     tab.size.rollsUpTo = 0;
     tab.size.resize(terms.size());
-    if (tab.soft && (isCut || (tab.size.left < 0 && hasPledgedItsSize(tab)))) {
+    if (tab.soft && isCut) {
       new Settlement(books).unpledge(tab, Rules.MAX_AMOUNT);
     }
-  }
-
-  private boolean hasPledgedItsSize(Tab tab) {
-    return tab.sum(span -> books.pledges(span).of(tab.size)) > 0;
   }
 
   private Tab newTab(Terms terms, @Nullable Tab old) {

@@ -6,6 +6,7 @@ import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.periods.NodeCalendar;
 import java.util.HashSet;
@@ -64,6 +65,14 @@ public final class PeriodOpener {
       }
       open(account, limit, atMs);
       atMs = period.startMs() - 1;
+    }
+  }
+
+  /** The period that a successor goes on from. Whether it has been read must decide nothing. */
+  public void openForSuccessor(Account account, @Nullable Limit predecessor, long timeMs) {
+    Period period = predecessor == null ? null : find(account, predecessor.id(), timeMs);
+    if (predecessor != null && period != null && period.startMs() <= predecessor.liveUntilMs()) {
+      open(account, predecessor.id(), timeMs);
     }
   }
 

@@ -103,6 +103,11 @@ public final class WorkspaceProposer {
     if (noMemory != null) {
       return noMemory;
     }
+    if (account != null && term.node().usesFormat7()) {
+      for (PlanLimit put : expected.puts()) {
+        term.periods().openForSuccessor(account, expected.continuedBy(put), timeMs);
+      }
+    }
     DenialGrounds grounds =
         account != null && account.isShared()
             ? gather(account, expected, hasWaited)

@@ -76,11 +76,16 @@ final class Period {
     return room;
   }
 
-  /** All that a soft limit holds counts against it, also what has no pledge or is under a cut. */
+  /** All that a soft limit holds counts against it, also what has no pledge. */
   long remaining() {
-    long underCut =
-        limit.terms.soft() ? Math.clamp(-size.free, 0, total(span -> span.pledged(size))) : 0;
-    return Math.max(0, room() - total(Span::debt) - underCut);
+    return Math.max(0, room() - total(Span::debt));
+  }
+
+  /** A soft limit's cut stops at what is used, so its holds keep nothing of a size that is gone. */
+  void yieldToCut() {
+    if (isCurrent() && size.free < 0 && total(span -> span.pledged(size)) > 0) {
+      yieldPledges(Long.MAX_VALUE);
+    }
   }
 
   long take(Source source, long wanted) {

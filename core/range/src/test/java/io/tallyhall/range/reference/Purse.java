@@ -134,11 +134,12 @@ final class Purse {
       before = freeRoom(unsettled);
       for (int i = 0; i < unsettled.size(); i++) {
         Size size = unsettled.get(i).size;
+        unsettled.get(i).yieldToCut();
         unsettled.get(i).relieveBySize();
         unsettled.subList(0, i + 1).forEach(Period::repay);
         if (size.balance != null
             && unsettled.stream().skip(i + 1L).noneMatch(it -> it.size.equals(size))) {
-          size.rollOver(size.balance, left(size.balance));
+          size.rollOver(size.balance, left(size.balance) + usedInThisPeriod(size.balance));
         }
       }
     } while (!freeRoom(unsettled).equals(before));
@@ -206,6 +207,10 @@ final class Purse {
   private long left(Source grant) {
     return grant.free
         + periods.stream().mapToLong(period -> period.total(span -> span.pledged(grant))).sum();
+  }
+
+  private long usedInThisPeriod(Source grant) {
+    return current == null ? 0 : current.total(span -> span.part(grant) - span.pledged(grant));
   }
 
   private void leaveCurrent() {
