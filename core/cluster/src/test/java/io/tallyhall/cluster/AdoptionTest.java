@@ -3,9 +3,12 @@ package io.tallyhall.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.membership.Adoption;
 import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,23 @@ class AdoptionTest {
     cluster.node("n3").kill();
     cluster.node("n3").adoptAs("move");
     cluster.startAll();
+  }
+
+  @Test
+  void aMovedFolderThatWasPassedOverIsToldThatItAloneLacksTheAdoption() {
+    cluster.run(2_000);
+    for (TestNode node : cluster.nodes) {
+      node.kill();
+      cluster.aliases.put(node.address, node.name + "-moved:1");
+      node.address = node.name + "-moved:1";
+    }
+    cluster.nodes.subList(0, 2).forEach(node -> node.adoptAs("move"));
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(20_000);
+
+    List<AdminReply> replies = new ArrayList<>();
+    cluster.node("n3").cluster.admin(new AdminRequest.ReadStatus(), replies::add);
+    assertThat(replies).singleElement().asString().contains("older than an adoption", "empty it");
   }
 
   @Test

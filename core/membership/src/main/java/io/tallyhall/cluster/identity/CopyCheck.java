@@ -53,6 +53,7 @@ final class CopyCheck {
   private final OwnLife life;
   private final LocalReplicas replicas;
   private final StayingVoters staying;
+  private final PlaceClaims claims;
   private final List<String> seeds;
 
   /** Where the other process may run. */
@@ -70,6 +71,7 @@ final class CopyCheck {
   private boolean vouched;
   private boolean counts;
   private boolean ending;
+  private @Nullable String adoptedPeer;
 
   CopyCheck(
       Timers timers,
@@ -81,6 +83,7 @@ final class CopyCheck {
       OwnLife life,
       LocalReplicas replicas,
       StayingVoters staying,
+      PlaceClaims claims,
       List<String> seeds) {
     this.timers = timers;
     this.book = book;
@@ -91,6 +94,7 @@ final class CopyCheck {
     this.life = life;
     this.replicas = replicas;
     this.staying = staying;
+    this.claims = claims;
     this.seeds = seeds.stream().filter(seed -> !seed.equals(book.self().peer())).toList();
     this.vouched = file.content().vouched();
     this.displaced = file.content().displaced();
@@ -161,12 +165,16 @@ final class CopyCheck {
       // No majority would keep an only voter from deciding beside one that is just cut off.
       return "%s has run at %s since this node started. If that one is gone for good, restart this one and vouch again"
           .formatted(name, otherAddresses());
-    } else if (!displaced && !vouched && !staying.anyAnswers()) {
-      return ("%s has moved from %s, and hears no node that has stayed in place. If one has, name it"
-              + " among this node's seeds. If all have moved, stop them, and run `tallyhall adopt` on each data folder")
-          .formatted(name, otherAddresses());
+    } else if (displaced || vouched || staying.anyAnswers()) {
+      return null;
+    } else if (adoptedPeer != null) {
+      return ("%s's data folder is older than an adoption that %s has had. Stop this node. If the"
+              + " folder was passed over, run the same `tallyhall adopt` on it. If it is an old copy, empty it")
+          .formatted(name, adoptedPeer);
     }
-    return null;
+    return ("%s has moved from %s, and hears no node that has stayed in place. If one has, name it"
+            + " among this node's seeds. If all have moved, stop them, and run `tallyhall adopt` on each data folder")
+        .formatted(name, otherAddresses());
   }
 
   /** An operator states that the other process is gone for good. */
@@ -275,8 +283,13 @@ final class CopyCheck {
     return vouched || staying.haveAnswered();
   }
 
+  boolean hasWordOfTheOther() {
+    return standing == Standing.COPY || (seeksItsPlace() && rounds < otherRunsUntilRound);
+  }
+
+  /** This lane's witnesses may not be among the few that hear the other's lane. */
   private boolean otherRuns() {
-    return rounds < otherRunsUntilRound;
+    return hasWordOfTheOther() || claims.anotherLaneHasWordOfTheOther(book.self().lane());
   }
 
   private void hear(String address, Answer answer) {
@@ -298,6 +311,8 @@ final class CopyCheck {
       }
     } else if (answer.cluster() == cluster) {
       hearWitness(address, answer);
+    } else if (book.member(there.id()) != null && answer.standing() == Standing.MEMBER) {
+      adoptedPeer = there.name();
     }
   }
 

@@ -69,7 +69,7 @@ public final class Identity {
     staying = new StayingVoters(timers, book, rpc, rollCall, replicas, file);
     copyCheck =
         new CopyCheck(
-            timers, book, transport, rollCall, file, mark, life, replicas, staying, seeds);
+            timers, book, transport, rollCall, file, mark, life, replicas, staying, claims, seeds);
     succession = new Succession(timers, book, rpc, replicas, file, copyCheck);
     peerMoves = new PeerMoves(timers, book, rollCall, file, replicas, copyCheck);
     book.greetAlwaysWhile(() -> copyCheck.move() != null);
@@ -154,6 +154,7 @@ public final class Identity {
     if (claims.takeVouch(lane) && copyCheck.objectionToVouch() == null) {
       copyCheck.vouch();
     }
+    claims.noteWordOfTheOther(lane, copyCheck.hasWordOfTheOther());
     claims.put(
         lane,
         copyCheck.seeksItsPlace()

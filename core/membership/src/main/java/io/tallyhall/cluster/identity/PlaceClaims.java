@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.identity;
 
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,15 @@ public final class PlaceClaims {
 
   private final Map<Integer, Claim> open = new TreeMap<>();
   private final Set<Integer> vouchedFor = new HashSet<>();
+  private final BitSet withWordOfTheOther = new BitSet();
+
+  synchronized void noteWordOfTheOther(int lane, boolean hasWord) {
+    withWordOfTheOther.set(lane, hasWord);
+  }
+
+  synchronized boolean anotherLaneHasWordOfTheOther(int lane) {
+    return withWordOfTheOther.stream().anyMatch(other -> other != lane);
+  }
 
   /** Null if the lane does not seek its place. */
   synchronized void put(int lane, @Nullable Claim claim) {

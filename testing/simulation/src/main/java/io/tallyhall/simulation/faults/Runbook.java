@@ -4,6 +4,7 @@ import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.world.HarmlessVouches;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.World;
@@ -65,6 +66,12 @@ final class Runbook {
             health.unavailable().forEach(wait -> takeAdvice(machine, wait));
             health.recovering().forEach(wait -> takeAdvice(machine, wait));
             setClocksIfNoneAgree(health);
+          } else if (reply instanceof AdminReply.Failed why
+              && why.message().contains("older than an adoption")) {
+            world.reached("emptied a disk from before an adoption");
+            machine.kill();
+            machine.replaceDisk(new MemoryDisk(world.newRandom().random().split()));
+            machine.start();
           }
         });
     world.after(LOOK_EVERY, this::look);
