@@ -76,8 +76,8 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   /** Makes a second connection to the same node. */
   private Consumer<Connection> dial = connection -> {};
 
-  /** If this one only finds out whether the node greets: the silent one that it does so for. */
-  private @Nullable Connection probesFor;
+  /** If this one only finds out whether the node greets: who is told. */
+  private @Nullable Consumer<Boolean> probesFor;
 
   private @Nullable Connection probe;
   private boolean isOwedAnswers;
@@ -106,6 +106,12 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
       throw new IllegalArgumentException("a node's address must be host:port, not " + address);
     }
     return InetSocketAddress.createUnresolved(parts.group(1), Integer.parseInt(parts.group(2)));
+  }
+
+  /** Makes this a connection that ends with the node's hello, and says once whether that came. */
+  Connection asProbe(Consumer<Boolean> listener) {
+    probesFor = listener;
+    return this;
   }
 
   void open(Bootstrap bootstrap, LinkSettings settings) {
@@ -179,7 +185,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     if (problem != null) {
       end(problem);
     } else if (probesFor != null) {
-      var unused = loop.schedule(probesFor::endIfStillSilent, WAKING_MS, TimeUnit.MILLISECONDS);
+      greeted = true;
       end("the node greets");
     } else if (!ended) {
       greeted = true;
@@ -229,9 +235,14 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     timeout = loop.schedule(this::watchForSilence, 1, TimeUnit.SECONDS);
     if (isOwedAnswers && ++silentLooks == LOOKS_BEFORE_PROBE && (probe == null || probe.ended)) {
       // A NAT may have forgotten this connection. If the node is only slow, it must stay.
-      probe = new Connection(address, loop, router, objection, () -> {});
-      probe.probesFor = this;
+      probe = new Connection(address, loop, router, objection, () -> {}).asProbe(this::probed);
       dial.accept(probe);
+    }
+  }
+
+  private void probed(boolean nodeGreets) {
+    if (nodeGreets) {
+      var unused = loop.schedule(this::endIfStillSilent, WAKING_MS, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -277,9 +288,11 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     if (probe != null) {
       probe.close();
     }
-    if (greeted) {
+    if (probesFor != null) {
+      probesFor.accept(greeted);
+    } else if (greeted) {
       router.broken(address);
-    } else if (probesFor == null) {
+    } else {
       router.unreachable(address, reason);
     }
     cancelTimeout();

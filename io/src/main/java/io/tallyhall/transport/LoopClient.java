@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,13 @@ public final class LoopClient implements AutoCloseable {
     localNodes.put(address, node);
     // A window saves packets, and a local node has none.
     router.resizeWindow(address, Integer.MAX_VALUE);
+  }
+
+  /** Finds out whether a node greets at that address, on a connection that is then closed. */
+  public void greet(String address, Consumer<Boolean> greeted) {
+    new Connection(address, loop, router, named -> null, () -> {})
+        .asProbe(greeted)
+        .open(bootstrap, settings);
   }
 
   /** Closes the connections, and makes no more. The loop is left running. */

@@ -16,6 +16,7 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.binary.BinaryConnections;
+import io.tallyhall.server.binary.PeerPorts;
 import io.tallyhall.server.envoy.GrpcPort;
 import io.tallyhall.server.http.Gateways;
 import io.tallyhall.server.http.HttpApi;
@@ -48,6 +49,8 @@ import io.tallyhall.server.security.Tokens;
 import io.tallyhall.server.security.TrialHandshake;
 import io.tallyhall.server.security.Validity;
 import io.tallyhall.transport.LinkSettings;
+import io.tallyhall.transport.LoopClient;
+import io.tallyhall.transport.socket.BestTransport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -375,6 +378,7 @@ public final class Server {
               .getFirst()
               .scheduleWithFixedDelay(certificate::check, 0, 1, TimeUnit.SECONDS);
     }
+    watchPeerPorts(forwarding);
     if (settings.grpc() != null) {
       listenForGrpc(settings.grpc(), room, memory);
     }
@@ -391,6 +395,15 @@ public final class Server {
         self.binary(),
         self.peer(),
         credentials == null ? "without" : "with");
+  }
+
+  private void watchPeerPorts(LinkSettings forwarding) {
+    EventLoop loop = bulkSockets.loops().getFirst();
+    var ports =
+        new PeerPorts(clock, new LoopClient(loop, BestTransport.CHANNEL_TYPE, forwarding)::greet);
+    node.watchPeerPorts(ports::isClosed);
+    var _ =
+        loop.scheduleWithFixedDelay(ports::tick, 0, PeerPorts.TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void listenForGrpc(String address, ConnectionRoom room, CallerMemory memory)

@@ -121,7 +121,8 @@ final class MemberServices {
             base.settings,
             meter,
             host,
-            peerLoads);
+            peerLoads,
+            ranges::cannotForwardTo);
     addressDiscovery =
         new AddressDiscovery(
             base.timers,

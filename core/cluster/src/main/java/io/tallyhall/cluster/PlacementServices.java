@@ -54,7 +54,8 @@ final class PlacementServices {
             host,
             ranges,
             meter,
-            peerLoads);
+            peerLoads,
+            base.agreedClock);
     handover = new LeadershipTransfer(site);
     failureDetector = new FailureDetector(site, settings.deadAfterMillis());
     moveRequester =

@@ -6,11 +6,11 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.replication.Groups;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AgreedTimeTest {
   private static final long TWO_DAYS = 2 * 86_400_000L;
@@ -198,6 +198,104 @@ class AgreedTimeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"leap", "drift", "step"})
+  void noRepairGivesAZoneWithWrongClocksMostOfARangeUntilTheyAreMended(String fault) {
+    crowd(false, true);
+    List<TestNode> zone = cluster.nodes.subList(0, 3);
+    TestNode right = cluster.node("n4");
+    long dead = cluster.node("n5").id();
+    cluster.node("n5").kill();
+    zone.forEach(node -> leap(node, fault.equals("leap") ? 3_000_000 : 0));
+    zone.forEach(node -> node.skewMillis += fault.equals("step") ? 20_000 : 0);
+
+    for (int step = 0; step < 900; step++) {
+      zone.forEach(node -> leap(node, fault.equals("drift") ? 8 : 0));
+      cluster.run(100);
+      assertThat(cluster.running())
+          .filteredOn(node -> node.agreedClock().isKnown())
+          .extracting(this::error)
+          .as("at step %d", step)
+          .allMatch(error -> Math.abs(error) < 1_200);
+    }
+
+    assertThat(right.cluster.replicas().peers()).contains(dead);
+    zone.forEach(node -> node.skewMillis = 0);
+    cluster.await(
+        "all is repaired", 60_000, () -> !right.cluster.replicas().peers().contains(dead));
+    assertTrueTimeFor(5_000);
+  }
+
+  @Test
+  void aRepairFindsARightClockForARangeThatHasAWrongOne() {
+    fiveThatHaveDecided();
+    List<TestNode> wrong = cluster.nodes.subList(0, 2);
+    List<Long> both = wrong.stream().map(TestNode::id).toList();
+    LongSupplier shared =
+        () ->
+            wrong.getFirst().cluster.replicas().all().stream()
+                .filter(view -> view.voters().containsAll(both))
+                .count();
+    long before = shared.getAsLong();
+    wrong.forEach(node -> node.skewMillis = TWO_DAYS);
+    long dead = cluster.node("n5").id();
+    cluster.node("n5").kill();
+
+    assertTrueTimeFor(90_000);
+
+    assertThat(cluster.running()).noneMatch(node -> node.cluster.replicas().peers().contains(dead));
+    assertThat(shared.getAsLong()).isLessThanOrEqualTo(before);
+    assertThat(
+            cluster
+                .admin(cluster.node("n3"), new AdminRequest.ReadStatus(), AdminReply.Health.class)
+                .risks())
+        .anyMatch(risk -> risk.contains("the same wrong time"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3456000000, 2", "3456000000, 3", "3000000, 3"})
+  void twoWrongClocksOfFiveThatStartEarlyHaveNoTime(long skew, int early) {
+    fiveThatHaveDecided();
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.subList(0, 2).forEach(node -> node.skewMillis = skew);
+
+    cluster.nodes.subList(0, early).forEach(TestNode::start);
+    assertTrueTimeFor(30_000);
+    cluster.nodes.subList(early, 5).forEach(TestNode::start);
+    assertTrueTimeFor(5_000);
+
+    assertEveryNodeKnowsTheTime();
+  }
+
+  @Test
+  void aTimeThatTwoOfFiveBeganAloneEndsWithTheFirstObjection() {
+    fiveThatHaveDecided();
+    cluster.nodes.forEach(TestNode::kill);
+    List<TestNode> two = cluster.nodes.subList(0, 2);
+    two.forEach(node -> node.skewMillis = 3_000_000);
+    two.forEach(TestNode::start);
+    cluster.run(20_000);
+    assertEveryNodeKnowsTheTime();
+
+    cluster.node("n3").start();
+    cluster.run(100);
+
+    assertTrueTimeFor(30_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {TWO_DAYS, -YEAR})
+  void twoRightClocksOfFiveStartBesideOneThatIsFarFromEveryStamp(long skew) {
+    fiveThatHaveDecided();
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.node("n3").skewMillis = skew;
+
+    cluster.nodes.subList(0, 3).forEach(TestNode::start);
+    assertTrueTimeFor(20_000);
+
+    assertThat(cluster.nodes.subList(0, 2)).allMatch(node -> node.agreedClock().mayStampBy());
+  }
+
   @Test
   void twoNodesOfOneHostDoNotOutvoteTheOnlyOtherHost() {
     cluster.nodes.forEach(TestNode::kill);
@@ -234,9 +332,6 @@ class AgreedTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node without the time hands over the directory too",
-      withExceptions = AssertionError.class)
   void theDirectoryKeepsItsLeaderWhileNobodyHasTheTime() {
     decideSomething();
     cluster.nodes.forEach(node -> node.skewMillis = YEAR);
@@ -516,6 +611,12 @@ class AgreedTimeTest {
       assertThat(cluster.running())
           .allMatch(node -> !node.agreedClock().isKnown() || Math.abs(error(node)) < 10);
     }
+  }
+
+  private void fiveThatHaveDecided() {
+    cluster = TestCluster.ready(5);
+    cluster.nodes.forEach(node -> node.latestStampMs = cluster.wallMillis());
+    cluster.run(30_000);
   }
 
   /** Three of five nodes have one replica of each range between them. */

@@ -9,10 +9,12 @@ import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
@@ -24,6 +26,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   final List<Bounds> stalls = new ArrayList<>();
   boolean full;
   boolean expired;
+  final Set<String> closedPorts = new HashSet<>();
   boolean overloaded;
   long lookups;
 
@@ -227,5 +230,10 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   @Override
   public boolean hasValidCertificate() {
     return !expired;
+  }
+
+  @Override
+  public boolean cannotForwardTo(String address) {
+    return closedPorts.contains(address);
   }
 }

@@ -10,11 +10,16 @@ import io.tallyhall.storage.records.RecordStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the cluster logic the ranges' load and size. */
 record StoredRanges(
-    RangeService ranges, RecordStore records, NodeRoom room, BooleanSupplier certificateHolds)
+    RangeService ranges,
+    RecordStore records,
+    NodeRoom room,
+    BooleanSupplier certificateHolds,
+    Predicate<String> isPortClosed)
     implements LocalRanges {
   @Override
   public @Nullable LedRange led(long group) {
@@ -54,6 +59,11 @@ record StoredRanges(
   @Override
   public boolean hasValidCertificate() {
     return certificateHolds.getAsBoolean();
+  }
+
+  @Override
+  public boolean cannotForwardTo(String address) {
+    return isPortClosed.test(address);
   }
 
   @Override

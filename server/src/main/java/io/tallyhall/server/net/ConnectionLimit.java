@@ -1,14 +1,10 @@
 package io.tallyhall.server.net;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the connections to one port, by a setting and by the {@link ConnectionRoom}. A few more
@@ -19,8 +15,8 @@ public final class ConnectionLimit {
 
   private static final AttributeKey<ConnectionLimit> REFUSED_BY = AttributeKey.valueOf("refused");
 
-  /** Asked once, of a connection that is being refused: whether it may stay as a node's. */
-  private static final AttributeKey<BooleanSupplier> APPEAL = AttributeKey.valueOf("appeal");
+  /** The quota in which an open connection has its place. */
+  private static final AttributeKey<BoundedCounter> QUOTA = AttributeKey.valueOf("quota");
 
   /** Four I/O threads on each of a thousand nodes. */
   private static final int MAX_NODES_BEYOND = 4_096;
@@ -29,6 +25,11 @@ public final class ConnectionLimit {
   private final BoundedCounter nodesBeyond = new BoundedCounter(MAX_NODES_BEYOND);
   private final BoundedCounter beingRefused = new BoundedCounter(MAX_BEING_REFUSED);
   private final Set<Channel> givingWay = ConcurrentHashMap.newKeySet();
+  private final SilentCrowd silent = new SilentCrowd();
+
+  /** Those that have lost their places, until their own threads have closed them. */
+  private final BoundedCounter displaced = new BoundedCounter(MAX_BEING_REFUSED);
+
   private final SharedRoom.Part files;
   private final SharedRoom.Part heap;
 
@@ -45,18 +46,29 @@ public final class ConnectionLimit {
 
   /** Whether a refused connection, which has shown itself another node's, may stay after all. */
   public static boolean admitANode(Channel channel) {
-    BooleanSupplier appeal = channel.attr(APPEAL).getAndSet(null);
-    return appeal != null && appeal.getAsBoolean();
+    ConnectionLimit limit = channel.attr(REFUSED_BY).get();
+    return limit != null && limit.moveFromRefused(channel, limit.nodesBeyond);
+  }
+
+  /** A refused connection that has yet to greet may lose its place to a newer one. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public static void awaitGreeting(Channel channel) {
+    ConnectionLimit limit = channel.attr(REFUSED_BY).get();
+    if (limit != null) {
+      limit.silent.add(channel);
+      channel.closeFuture().addListener(_ -> limit.silent.remove(channel));
+    }
   }
 
   /**
    * A refused connection that is no node's is closed when the places run out, since a node needs
-   * one to show its token. One that has yet to greet may be a far node's, and keeps its place.
+   * one to show its token.
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   public static void giveWayWhenFull(Channel channel) {
     ConnectionLimit limit = channel.attr(REFUSED_BY).get();
     if (limit != null && limit.givingWay.add(channel)) {
+      limit.silent.remove(channel);
       channel.closeFuture().addListener(_ -> limit.givingWay.remove(channel));
     }
   }
@@ -78,7 +90,13 @@ public final class ConnectionLimit {
       givingWay.remove(caller);
       Sockets.abort(caller);
     }
-    return false;
+    // While few are silent they may all be far nodes, and the others have just made room.
+    Channel loser = silent.leastDeservingBeyond(MAX_BEING_REFUSED / 2);
+    if (loser == null || !moveFromRefused(loser, displaced)) {
+      return false;
+    }
+    Sockets.abort(loser);
+    return enter(beingRefused, channel, false);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -95,15 +113,12 @@ public final class ConnectionLimit {
       files.giveBack();
       return false;
     }
-    AtomicReference<BoundedCounter> held = new AtomicReference<>(quota);
-    if (!leaveSome) {
-      channel.attr(APPEAL).set(() -> channel.isOpen() && moveToNodes(held));
-    }
+    channel.attr(QUOTA).set(quota);
     channel
         .closeFuture()
         .addListener(
             _ -> {
-              requireNonNull(held.get()).giveBack(1);
+              channel.attr(QUOTA).getAndSet(null).giveBack(1);
               files.giveBack();
               heap.giveBack();
             });
@@ -111,11 +126,13 @@ public final class ConnectionLimit {
   }
 
   /** It keeps its file and its heap, and frees its place for the next that may be a node's. */
-  private boolean moveToNodes(AtomicReference<BoundedCounter> held) {
-    if (!nodesBeyond.tryTake(1)) {
+  private boolean moveFromRefused(Channel channel, BoundedCounter quota) {
+    if (!quota.tryTake(1)) {
       return false;
     }
-    requireNonNull(held.getAndSet(nodesBeyond)).giveBack(1);
-    return true;
+    silent.remove(channel);
+    boolean moved = channel.attr(QUOTA).compareAndSet(beingRefused, quota);
+    (moved ? beingRefused : quota).giveBack(1);
+    return moved;
   }
 }

@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +132,11 @@ public final class RunningNode {
   public void watchCertificate(BooleanSupplier holds) {
     certificateHolds = holds;
     onEachLane(lane -> lane.watchCertificate(holds));
+  }
+
+  /** See {@link Node#watchPeerPorts}. Every lane's thread asks. */
+  public void watchPeerPorts(Predicate<String> isClosed) {
+    onEachLane(lane -> lane.watchPeerPorts(isClosed));
   }
 
   public boolean hasValidCertificate() {

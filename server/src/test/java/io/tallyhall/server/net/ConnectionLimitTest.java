@@ -8,11 +8,13 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionLimitTest {
   private static final long HEAP_BYTES = 40 << 20;
@@ -56,14 +58,28 @@ class ConnectionLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "silent connections keep all the places",
-      withExceptions = AssertionError.class)
   void aCrowdThatNeverGreetsLeavesANodeAWayIn() throws IOException {
     ConnectionLimit port = files(65_536).newPort(2, null);
     fill(port);
+    accepted.forEach(ConnectionLimit::awaitGreeting);
+    Channel farNode =
+        new EmbeddedChannel() {
+          @Override
+          protected SocketAddress remoteAddress0() {
+            return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+          }
+        };
 
-    assertThat(port.enter(new EmbeddedChannel())).isTrue();
+    assertThat(port.enter(farNode)).isTrue();
+    ConnectionLimit.awaitGreeting(farNode);
+    for (int i = 0; i < 1_000; i++) {
+      accepted.add(new EmbeddedChannel());
+      assertThat(port.enter(accepted.getLast())).isTrue();
+      ConnectionLimit.awaitGreeting(accepted.getLast());
+    }
+
+    assertThat(ConnectionLimit.admitANode(farNode)).isTrue();
+    assertThat(accepted).filteredOn(Channel::isOpen).hasSize(2 + 255);
   }
 
   @Test

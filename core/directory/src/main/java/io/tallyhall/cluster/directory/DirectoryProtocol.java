@@ -70,6 +70,8 @@ public final class DirectoryProtocol {
    * @param expiredPeers those that it cannot connect to for that reason
    * @param merging a range that it leads is about to absorb another
    * @param unreached the names of the peers that have long answered none of its heartbeats
+   * @param closedPorts the names of the running peers whose binary ports it cannot reach
+   * @param clockErrorMillis how far its time of day is ahead of the agreed time; 0 if they agree
    */
   public record Report(
       Member member,
@@ -86,7 +88,9 @@ public final class DirectoryProtocol {
       List<Long> expiredPeers,
       boolean merging,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unready,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unreached) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unreached,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> closedPorts,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long clockErrorMillis) {
 
     /** The same, with every stuck replica in {@code stuck}. */
     Report spelledOut() {
@@ -109,7 +113,9 @@ public final class DirectoryProtocol {
           expiredPeers,
           merging,
           unready,
-          unreached);
+          unreached,
+          closedPorts,
+          clockErrorMillis);
     }
   }
 

@@ -75,7 +75,7 @@ final class ClockWitnesses {
     Map<String, Place> places = new HashMap<>();
     for (long witness : witnesses) {
       Member member = book.member(witness);
-      String node = addressOf(witness);
+      String node = book.nodeAddressOf(witness);
       places.put(
           node, member == null ? new Place("", node) : new Place(member.zone(), member.host()));
     }
@@ -87,14 +87,9 @@ final class ClockWitnesses {
   private boolean witnessARange(Set<String> nodes) {
     Set<Long> members =
         Stream.concat(Stream.of(book.selfId()), replicas.peers().stream())
-            .filter(member -> nodes.contains(addressOf(member)))
+            .filter(member -> nodes.contains(book.nodeAddressOf(member)))
             .collect(toSet());
     return host.anyRangeIsWitnessedBy(members::contains);
-  }
-
-  String addressOf(long node) {
-    Member member = book.member(node);
-    return member == null ? Long.toString(node) : member.nodeAddress();
   }
 
   private Set<Long> enoughToOutvote(Set<Long> voters) {
@@ -142,7 +137,7 @@ final class ClockWitnesses {
         continue;
       }
       lastHeard.merge(
-          addressOf(peer),
+          book.nodeAddressOf(peer),
           peer,
           BinaryOperator.minBy(Comparator.comparingLong(book::silenceMillis)));
     }

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.gossip;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tallyhall.cluster.clock.ClockReport;
 import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.directory.DirectoryClient;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,8 @@ public final class Heartbeats {
       boolean rations,
       List<RangeLoad> led,
       long settingsVersion,
-      boolean needsHelpToLeave) {}
+      boolean needsHelpToLeave,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean yourPortIsClosed) {}
 
   private static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =
       new RpcMethod<>("heartbeat", Heartbeat.class, Heartbeat.class);
@@ -61,6 +64,7 @@ public final class Heartbeats {
   private final PeerLoads peerLoads;
   private final ClockWitnesses witnesses;
   private final DeadLinks deadLinks;
+  private final ClosedPorts closedPorts;
   private @Nullable Shortage toldShortage;
 
   public Heartbeats(
@@ -74,7 +78,8 @@ public final class Heartbeats {
       SharedSettingsCache sharedSettings,
       NodeLoadMeter meter,
       ReplicaHost host,
-      PeerLoads peerLoads) {
+      PeerLoads peerLoads,
+      Predicate<String> isPortClosed) {
     this.clock = clock;
     this.book = book;
     this.rpc = rpc;
@@ -88,6 +93,7 @@ public final class Heartbeats {
     this.peerLoads = peerLoads;
     witnesses = new ClockWitnesses(book, replicas, routes, peerLoads, host);
     deadLinks = new DeadLinks(clock, book);
+    closedPorts = new ClosedPorts(clock, book, isPortClosed);
     rpc.serve(
         HEARTBEAT,
         (caller, heartbeat, reply) -> {
@@ -110,7 +116,13 @@ public final class Heartbeats {
     return deadLinks.names();
   }
 
+  /** The names of the running peers whose binary ports this node cannot reach. */
+  List<String> closedPorts() {
+    return closedPorts.names();
+  }
+
   public void sendAll() {
+    meter.setPortClosed(closedPorts.isClosedHere());
     ClockWitnesses.Choice chosen = witnesses.choose();
     tally(chosen);
     if (replicas.peers().size() < 2
@@ -133,7 +145,7 @@ public final class Heartbeats {
             if (heartbeat != null) {
               deadLinks.answered(witness);
               hear(witness, heartbeat);
-              if (agreedClock.vote(witnesses.addressOf(witness), heartbeat.clocks(), asked)) {
+              if (agreedClock.vote(book.nodeAddressOf(witness), heartbeat.clocks(), asked)) {
                 tally(witnesses.choose());
               }
             }
@@ -144,7 +156,7 @@ public final class Heartbeats {
   private void tally(ClockWitnesses.Choice chosen) {
     Set<Long> counted = new TreeSet<>(chosen.voters());
     chosen.borrowed().stream()
-        .filter(spare -> agreedClock.hasVoteOf(witnesses.addressOf(spare)))
+        .filter(spare -> agreedClock.hasVoteOf(book.nodeAddressOf(spare)))
         .forEach(counted::add);
     agreedClock.hearOfMembers(peerLoads.overview().members());
     agreedClock.tally(witnesses.electorate(counted), counted.size() < 2 && isAnOnlyVoter());
@@ -164,7 +176,7 @@ public final class Heartbeats {
             .map(range -> meter.loadOf(range, false))
             .toList();
     return new Heartbeat(
-        agreedClock.reportTo(witnesses.addressOf(receiver)),
+        agreedClock.reportTo(book.nodeAddressOf(receiver)),
         agreedClock.latestStampMillis(),
         meter.expected(),
         memory.use(),
@@ -173,7 +185,8 @@ public final class Heartbeats {
         room.rations(),
         shared,
         sharedSettings.offered().version(),
-        meter.isDraining() && room.reportedShortage() != null);
+        meter.isDraining() && room.reportedShortage() != null,
+        closedPorts.isClosedAt(receiver));
   }
 
   private void hear(long from, Heartbeat heartbeat) {
@@ -182,8 +195,9 @@ public final class Heartbeats {
     memory.hear(from, heartbeat.memory(), heartbeat.largestSlices());
     room.hear(from, heartbeat.shortage(), heartbeat.rations());
     meter.hear(heartbeat.led());
+    closedPorts.hear(from, heartbeat.yourPortIsClosed());
     agreedClock.hearStamp(heartbeat.latestStampMillis());
-    agreedClock.hear(witnesses.addressOf(from), heartbeat.clocks());
+    agreedClock.hear(book.nodeAddressOf(from), heartbeat.clocks());
     sharedSettings.hear(heartbeat.settingsVersion(), from);
   }
 }

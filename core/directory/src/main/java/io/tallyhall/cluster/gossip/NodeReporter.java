@@ -248,7 +248,9 @@ public final class NodeReporter {
         book.seenExpired(),
         meter.isMerging(),
         !isReady.getAsBoolean(),
-        heartbeats.unreached());
+        heartbeats.unreached(),
+        heartbeats.closedPorts(),
+        agreedClock.isOwnClockWrong() ? agreedClock.errorMillis() : 0);
   }
 
   private void receive(@Nullable ReportReply reply) {

@@ -337,7 +337,9 @@ class DiagnosisTest {
             List.of(),
             false,
             false,
-            List.of()));
+            List.of(),
+            List.of(),
+            0));
   }
 
   private void missing(long node, long silent, List<RangeLoad> led) {
@@ -358,7 +360,9 @@ class DiagnosisTest {
             List.of(),
             false,
             false,
-            List.of()));
+            List.of(),
+            List.of(),
+            0));
   }
 
   private HealthCheck check() {
@@ -412,7 +416,9 @@ class DiagnosisTest {
         List.of(),
         false,
         false,
-        List.of());
+        List.of(),
+        List.of(),
+        0);
   }
 
   private Health health(List<Long> voters, List<Long> learners) {

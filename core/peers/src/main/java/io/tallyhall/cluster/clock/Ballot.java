@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -57,6 +58,39 @@ final class Ballot {
 
   boolean majoritySupports(long time) {
     return voters.isMajority(who(vote -> vote.supports(time)));
+  }
+
+  /** Whether so many support this time that one of them is right, if a minority are wrong. */
+  boolean proves(long time) {
+    return includeARightClock(who(vote -> vote.supports(time)));
+  }
+
+  /** Whether some node has another time, which may be the true one. */
+  boolean disputes(long time, LongPredicate believable) {
+    return any(
+        vote ->
+            !vote.supports(time)
+                && ((vote.kept() && vote.gapMillis() == 0) || believable.test(vote.wall())));
+  }
+
+  /**
+   * The times of day that would gain most of a range's votes if its voters changed so.
+   *
+   * @param atWorst counts the nodes that have not answered for each of them
+   */
+  LongStream gainers(Set<String> before, Set<String> after, boolean atWorst) {
+    return all(Vote::isPrecise)
+        .mapToLong(Vote::wall)
+        .filter(
+            time -> {
+              Predicate<String> shows = who(vote -> vote.wallShows(time))::contains;
+              return !areMost(before, shows)
+                  && areMost(after, shows.or(node -> atWorst && !votes.containsKey(node)));
+            });
+  }
+
+  private static boolean areMost(Set<String> range, Predicate<String> nodes) {
+    return 2 * range.stream().filter(nodes).count() > range.size();
   }
 
   /** Whether a leader and its one witness may both be wrong, and yet be a minority. */

@@ -29,6 +29,14 @@ public record JumpLimit(long runningMillis, LongSupplier localStampMillis) {
             && (expectsSteps() || -ahead <= runningMillis));
   }
 
+  /**
+   * For a time of day that only a minority shows. If it is wrong, its stamps are still so near that
+   * the true time {@link #allowsStart may start}.
+   */
+  boolean allowsMinorityStart(long proposedMillis, long stampMillis) {
+    return stampMillis == 0 || allowsStep(proposedMillis - stampMillis);
+  }
+
   boolean allowsStep(long stepMillis) {
     long back = expectsSteps() ? Math.max(runningMillis, DOWNTIME_MILLIS) : runningMillis;
     return -back <= stepMillis && stepMillis <= runningMillis;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * well as their time of day. So they can tell a clock that was set from time that has passed. A
  * node that alone has slept, leapt or drifted follows the others at once. A step of most clocks
  * must last, and lie within the {@link JumpLimit}.
+ *
+ * <p>A time that may be a minority's can go on where it is, but gains nothing. It does not begin
+ * far from the latest stamp or against an objection, and no change of voters hands it a range.
  *
  * <p>A node goes by its address here, which all its lanes and identities share, as they do its
  * clock.
@@ -92,6 +96,12 @@ public final class MajorityClock implements AgreedClock {
   private long gapEndedAtMillis = NEVER;
   private boolean witnessMayShareALeap;
   private boolean byMajority;
+  private boolean hasHadAMajority;
+
+  /** Since this node started or paused, only most of a range has supported its time. */
+  private boolean unproven;
+
+  private @Nullable Electorate voters;
   private long watchedAtMillis = NEVER;
   private long confirmedAtMillis = NEVER;
   private long couldStampAtMillis = NEVER;
@@ -178,6 +188,15 @@ public final class MajorityClock implements AgreedClock {
     return kept ? clock.wallMillis() - millis() : 0;
   }
 
+  public boolean isOwnClockWrong() {
+    return ownClockWrong;
+  }
+
+  /** Whether two clocks with those errors show one time. */
+  public static boolean areAlike(long errorMillis, long otherErrorMillis) {
+    return agree(errorMillis, otherErrorMillis);
+  }
+
   public ClockReport reportTo(String node) {
     checkOwnClocks();
     return new ClockReport(
@@ -191,7 +210,14 @@ public final class MajorityClock implements AgreedClock {
       errorBeforeRestart = report.yourErrorMillis();
     }
     Long theirs = report.carriedMillis();
-    if (kept && !alone && theirs != null && theirs - millis() > AGREEMENT_MILLIS) {
+    boolean fromTheFuture = theirs != null && theirs - millis() > AGREEMENT_MILLIS;
+    // A node that returns may end a range's wait before it has been asked for its vote.
+    boolean newObjection =
+        unproven
+            && confirmedAtMillis != NEVER
+            && !votes.containsKey(node)
+            && !agree(report.carriedOrWallMillis(), millis());
+    if (kept && !alone && (fromTheFuture || newObjection)) {
       boolean news = !votes.containsKey(node) || votes.get(node).carries(offset);
       // A peer that stays wrong must not keep the time in doubt.
       if (news && !isLately(doubtedByPeerAtMillis, now)) {
@@ -235,18 +261,21 @@ public final class MajorityClock implements AgreedClock {
   public void tally(Electorate electorate, boolean standsAlone) {
     long now = checkOwnClocks();
     alone = standsAlone;
-    votes.values().removeIf(vote -> !isLately(vote.heardMillis(), now));
     errors.keySet().retainAll(electorate.places().keySet());
-    Electorate voters = alone ? electorate.onlySelf() : electorate;
-    SequencedMap<String, Vote> cast = new LinkedHashMap<>(votes);
-    cast.keySet().retainAll(voters.places().keySet());
-    cast.putFirst(voters.self(), ownVote(now));
-    var ballot = new Ballot(cast, voters, mostMembers);
+    voters = alone ? electorate.onlySelf() : electorate;
+    Ballot ballot = ballotOf(voters, now);
     OptionalLong unchallenged = unchallengedTime(ballot, now);
     // A node that knows of no other yet is no majority.
     OptionalLong time =
         alone || voters.size() > 1 ? decide(ballot, unchallenged, now) : OptionalLong.empty();
+    if (time.isPresent()) {
+      unproven = (unproven || gapMillis != 0) && !ballot.proves(time.getAsLong());
+      if (unproven && ballot.disputes(time.getAsLong(), other -> mayStart(other + now, false))) {
+        time = OptionalLong.empty();
+      }
+    }
     byMajority = time.isPresent() && ballot.majoritySupports(time.getAsLong());
+    hasHadAMajority |= byMajority;
     witnessMayShareALeap = ballot.twoAreAMinority();
     if (time.isPresent()
         && (unchallenged.isPresent() || ballot.bearsOut(time.getAsLong(), gapEndedAtMillis))) {
@@ -255,6 +284,33 @@ public final class MajorityClock implements AgreedClock {
     couldStampAtMillis = gapForbidsStamps() ? couldStampAtMillis : now;
     confirmedAtMillis = time.isPresent() ? now : NEVER;
     time.ifPresent(agreed -> follow(agreed, now));
+  }
+
+  /** Whether that change of a range's voters would give most of its votes to doubtful clocks. */
+  public boolean wouldTip(Set<String> before, Set<String> after) {
+    return tips(before, after, false);
+  }
+
+  /** The same, for all that is known of the nodes that have not answered. */
+  public boolean mightTip(Set<String> before, Set<String> after) {
+    return tips(before, after, true);
+  }
+
+  private boolean tips(Set<String> before, Set<String> after, boolean atWorst) {
+    if (voters == null || before.equals(after)) {
+      return false;
+    }
+    Ballot ballot = ballotOf(voters, checkOwnClocks());
+    boolean proven = isKnown() && ballot.proves(offset);
+    return ballot.gainers(before, after, atWorst).anyMatch(time -> !proven || !agree(time, offset));
+  }
+
+  private Ballot ballotOf(Electorate electorate, long now) {
+    votes.values().removeIf(vote -> !isLately(vote.heardMillis(), now));
+    SequencedMap<String, Vote> cast = new LinkedHashMap<>(votes);
+    cast.keySet().retainAll(electorate.places().keySet());
+    cast.putFirst(electorate.self(), ownVote(now));
+    return new Ballot(cast, electorate, mostMembers);
   }
 
   /** The time of most of a range, once they have waited in vain for better. */
@@ -278,7 +334,8 @@ public final class MajorityClock implements AgreedClock {
           own.isPresent() && standing.isPresent() && !agree(own.getAsLong(), standing.getAsLong());
       shown = contradicts ? shown : own;
     }
-    if (shown.isEmpty() && standing.isEmpty()) {
+    boolean shownByMost = shown.isPresent();
+    if (!shownByMost && standing.isEmpty()) {
       shown = unchallenged;
     }
     Step before = step;
@@ -289,8 +346,7 @@ public final class MajorityClock implements AgreedClock {
     long time = shown.getAsLong();
     long size = standing.isPresent() ? time - standing.getAsLong() : ballot.stepTo(time);
     if (agree(size, 0)) {
-      return believe(
-          time, standing.isPresent() || jumpLimit.allowsStart(time + now, latestStampMillis()));
+      return believe(time, standing.isPresent() || mayStart(time + now, shownByMost));
     }
     step =
         new Step(time, before != null && agree(before.offset(), time) ? before.sinceMillis() : now);
@@ -309,6 +365,12 @@ public final class MajorityClock implements AgreedClock {
       LOG.warn("Most clocks have moved by {} ms; that must last {} s to count", size, wait / 1_000);
     }
     return standing;
+  }
+
+  private boolean mayStart(long millis, boolean byMost) {
+    return byMost
+        ? jumpLimit.allowsStart(millis, latestStampMillis())
+        : jumpLimit.allowsMinorityStart(millis, latestStampMillis());
   }
 
   private OptionalLong believe(long time, boolean believable) {
@@ -378,7 +440,7 @@ public final class MajorityClock implements AgreedClock {
     // After a power cut the time may be agreed before any log has been applied.
     if (unchecked && latestStampMillis() != 0) {
       unchecked = false;
-      if (!jumpLimit.allowsStart(millis(), latestStampMillis())) {
+      if (!mayStart(millis(), hasHadAMajority)) {
         kept = false;
         offset = 0;
         doubt(now);

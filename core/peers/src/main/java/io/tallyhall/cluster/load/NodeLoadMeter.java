@@ -67,6 +67,7 @@ public final class NodeLoadMeter {
   private boolean draining;
   private boolean merging;
   private boolean expired;
+  private boolean portClosed;
 
   /** A mean node's. A range that alone is as much work is too hot to share a node. */
   private double hotWork;
@@ -108,6 +109,16 @@ public final class NodeLoadMeter {
   /** Whether its certificate does not hold, so that nobody can make a new connection to it. */
   public boolean isExpired() {
     return expired;
+  }
+
+  /** Whether most peers cannot reach this node's binary port. */
+  public void setPortClosed(boolean closed) {
+    portClosed = closed;
+  }
+
+  /** Whether calls cannot get here, so that this node should lead nothing. */
+  public boolean isOutOfReach() {
+    return expired || portClosed;
   }
 
   public void setDraining(boolean isDraining) {
@@ -361,7 +372,7 @@ public final class NodeLoadMeter {
         standby += traffic.leading();
       }
     }
-    boolean open = willing.getAsBoolean() && ranges.hasRoom() && !expired;
+    boolean open = willing.getAsBoolean() && ranges.hasRoom() && !isOutOfReach();
     return new Load(
         led,
         leading,

@@ -102,6 +102,12 @@ public final class AddressBook {
     return Member.nameOf(member(id), id);
   }
 
+  /** What all of a node's lanes and identities share; a stand-in if the member is unknown. */
+  public String nodeAddressOf(long id) {
+    Member member = member(id);
+    return member == null ? Long.toString(id) : member.nodeAddress();
+  }
+
   public @Nullable Member member(long id) {
     if (id == self.id()) {
       return self;

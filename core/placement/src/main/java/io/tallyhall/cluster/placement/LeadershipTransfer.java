@@ -2,6 +2,7 @@ package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.net.Retry;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -15,7 +16,7 @@ public final class LeadershipTransfer {
   private static final long UNFIT_DELAY_MILLIS = 3_000;
 
   /** Long enough to hear from the peers whose certificates have expired at the same time. */
-  private static final long EXPIRED_DELAY_MILLIS = 1_500;
+  private static final long OUT_OF_REACH_DELAY_MILLIS = 1_500;
 
   /** After the last handover, callers need a moment to be sent on to the new leaders. */
   private static final long REDIRECT_MILLIS = 300;
@@ -24,12 +25,12 @@ public final class LeadershipTransfer {
 
   private int turn;
   private long fitMillis;
-  private long certifiedMillis;
+  private long inReachMillis;
 
   public LeadershipTransfer(Site site) {
     this.site = site;
     this.fitMillis = site.nowMillis();
-    this.certifiedMillis = fitMillis;
+    this.inReachMillis = fitMillis;
   }
 
   /** False unless this node serves the group, and that voter has caught up. */
@@ -76,20 +77,25 @@ public final class LeadershipTransfer {
   }
 
   /** Callers cannot connect to such a node, so even a slow follower serves them better. */
-  void stepAsideIfExpired() {
-    if (!site.meter().isExpired()) {
-      certifiedMillis = site.nowMillis();
-    } else if (site.nowMillis() - certifiedMillis > EXPIRED_DELAY_MILLIS) {
+  void stepAsideIfOutOfReach() {
+    if (!site.meter().isOutOfReach()) {
+      inReachMillis = site.nowMillis();
+    } else if (site.nowMillis() - inReachMillis > OUT_OF_REACH_DELAY_MILLIS) {
       ledWithASuccessor().forEach(view -> toFitFollowerOr(view, this::isOpen));
     }
   }
 
-  /** A node that lacks the time refuses everything, so it hands its groups to followers. */
+  /**
+   * A node that lacks the time refuses everything, so it hands its ranges to followers. It keeps
+   * the directory, which needs no time, and whose next leader would not know who is down.
+   */
   public void stepAsideUnless(boolean fit) {
     if (fit) {
       fitMillis = site.nowMillis();
     } else if (site.nowMillis() - fitMillis > UNFIT_DELAY_MILLIS) {
-      ledWithASuccessor().forEach(this::toAnyFollower);
+      ledWithASuccessor().stream()
+          .filter(view -> view.group() != Groups.DIRECTORY)
+          .forEach(this::toAnyFollower);
     }
   }
 

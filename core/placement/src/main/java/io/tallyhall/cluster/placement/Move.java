@@ -22,7 +22,10 @@ public record Move(long id, long group, long from, long to, boolean lead) {
     DONE,
     NO_REPLICA_TO_MOVE,
     ALREADY_A_REPLICA,
-    /** Given up, because its destination is silent, full or draining, or it ran out of time. */
+    /**
+     * Given up, because its destination is silent, full or draining, or would give doubtful clocks
+     * most of the votes, or because it ran out of time.
+     */
     ABANDONED
   }
 

@@ -131,6 +131,10 @@ public final class MoveExecutor {
     Member to = site.book().member(move.to());
     if (to != null && !LaneRules.mayJoin(to, move.from(), view, site.book())) {
       return Move.State.ALREADY_A_REPLICA;
+    } else if (site.wouldTipClocks(view, move.from(), move.to())) {
+      return Move.State.ABANDONED;
+    } else if (isLearner && site.mightTipClocks(view, move.from(), move.to())) {
+      return Move.State.UNDER_WAY;
     }
     if (!isLearner) {
       if (move.from() == Peers.NOBODY ? view.voters().size() >= policy.configured() : spareVoter) {

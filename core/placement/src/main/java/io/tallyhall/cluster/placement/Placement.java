@@ -66,7 +66,7 @@ public final class Placement {
     boolean leaving = departure != Departure.NONE;
     site.meter().setDraining(departure == Departure.DRAINING);
     site.host().room().setDraining(departure == Departure.DRAINING);
-    handover.stepAsideIfExpired();
+    handover.stepAsideIfOutOfReach();
 
     long now = site.nowMillis();
     if (leaving

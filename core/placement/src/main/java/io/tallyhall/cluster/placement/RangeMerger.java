@@ -105,7 +105,7 @@ public final class RangeMerger {
   private boolean mayTakeALead() {
     return site.meter().actual().slow() == null
         && site.ranges().hasRoom()
-        && !site.meter().isExpired()
+        && !site.meter().isOutOfReach()
         && !site.meter().isOverloaded();
   }
 

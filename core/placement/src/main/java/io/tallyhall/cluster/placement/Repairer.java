@@ -213,6 +213,7 @@ public final class Repairer {
         .filter(taker -> isRepair || !taker.load().standsIn())
         .filter(taker -> !view.voters().contains(taker.member().id()))
         .filter(taker -> LaneRules.mayJoin(taker.member(), leaving, view, site.book()))
+        .filter(taker -> !site.wouldTipClocks(view, leaving, taker.member().id()))
         .min(
             Comparator.<MemberLoad, Boolean>comparing(
                     taker -> offers.seemsFull(taker.member().id()))
