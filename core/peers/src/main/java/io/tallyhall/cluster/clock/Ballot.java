@@ -62,7 +62,8 @@ final class Ballot {
 
   /** Whether so many support this time that one of them is right, if a minority are wrong. */
   boolean proves(long time) {
-    return includeARightClock(who(vote -> vote.supports(time)));
+    Set<String> support = who(vote -> vote.supports(time));
+    return includeARightClock(support) || voters.isNearlyAMajority(support);
   }
 
   /** Whether some node has another time, which may be the true one. */

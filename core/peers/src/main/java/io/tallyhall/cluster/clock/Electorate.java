@@ -41,6 +41,11 @@ public record Electorate(
     return 2 * nodes.size() >= size() && leastLead(nodes) >= (machines(nodes) > 1 ? 0 : 1);
   }
 
+  /** As one machine of two is, if it has most of the nodes. */
+  boolean isNearlyAMajority(Set<String> nodes) {
+    return 2 * nodes.size() > size() && leastLead(nodes) >= 0;
+  }
+
   long machines(Set<String> nodes) {
     return count(nodes, Place::host);
   }

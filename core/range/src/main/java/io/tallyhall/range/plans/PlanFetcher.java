@@ -52,13 +52,19 @@ public final class PlanFetcher {
   private final Map<String, Inquiry> inquiries = new LinkedHashMap<>();
   private int waiters;
 
+  /**
+   * A call has waited in vain, and no answer has come since. Calls are then refused at once, since
+   * one that still waits at its deadline ends as {@code unknown}.
+   */
+  private boolean silent;
+
   PlanFetcher(LeaderTerm term) {
     this.term = term;
     node = term.node();
   }
 
   public void fetch(String name, Waiter waiter) {
-    if (waiters == MAX_WAITERS) {
+    if (silent || waiters == MAX_WAITERS) {
       waiter.refuse(SILENT);
       return;
     }
@@ -88,6 +94,7 @@ public final class PlanFetcher {
   }
 
   void receive(PlanMessage.Reply reply) {
+    silent = false;
     Inquiry inquiry = inquiries.get(reply.name());
     if (inquiry != null && inquiry.id == reply.id()) {
       List<Waiter> answered = take(inquiry.asked, Long.MAX_VALUE);
@@ -101,8 +108,9 @@ public final class PlanFetcher {
     if (inquiries.isEmpty()) {
       return false;
     }
-    takeWaitingSince(node.nanos() - term.waits().nanos(Waits.Wait.PLAN))
-        .forEach(waiter -> waiter.refuse(SILENT));
+    List<Waiter> late = takeWaitingSince(node.nanos() - term.waits().nanos(Waits.Wait.PLAN));
+    silent |= !late.isEmpty();
+    late.forEach(waiter -> waiter.refuse(SILENT));
     for (String name : List.copyOf(inquiries.keySet())) {
       goOn(name, requireNonNull(inquiries.get(name)));
     }
@@ -116,9 +124,10 @@ public final class PlanFetcher {
   }
 
   private void goOn(String name, Inquiry inquiry) {
-    if (inquiry.asked.isEmpty() && inquiry.later.isEmpty()) {
+    boolean isOver = inquiry.asked.isEmpty() && !silent;
+    if (isOver && inquiry.later.isEmpty()) {
       inquiries.remove(name);
-    } else if (inquiry.asked.isEmpty()) {
+    } else if (isOver) {
       askAnew(name);
     } else if (node.nanos() - inquiry.sentAtNanos >= ASK_AGAIN_NANOS) {
       send(name, inquiry);
