@@ -155,6 +155,21 @@ class OperationsTest {
   }
 
   @Test
+  void aNodeThatIsCutOffFollowsAKeyToItsSubject() throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 1, "--testing")) {
+      Http http = cluster.http(0);
+      http.put("/v1/workspaces/acme/limits/t", "{'limit':9,'period':'lifetime','per':'subject'}")
+          .expect(200, "ok");
+      String hold = "{'workspace':'acme','key':'k','amounts':{'t':1}%s}";
+      http.post("/v1/reserve", hold.formatted(",'subject':'ann'")).expect(200, "allowed");
+
+      http.post("/v1/testing/partition", "{'from':'servers'}").expect(200, "ok");
+
+      http.post("/v1/commit", hold.formatted("")).expect(200, "committed");
+    }
+  }
+
+  @Test
   void connectionsBeyondTheBoundAreRefused() throws Exception {
     try (ProcessCluster cluster = ProcessCluster.start(dir, 1, "--", "--max-connections=2")) {
       var address = URI.create(cluster.url(0));

@@ -58,10 +58,26 @@ final class Forwarding implements Forwarder, BinaryConnection.Relay {
   public void send(Request request, long waitedMs, Resender.Listener answer) {
     Position position = request.position();
     if (!paths.reachOtherNodes()) {
-      bridge.attempt(request, position, TIMEOUT_MS - waitedMs, given -> answer.ended(given, false));
+      attemptHere(request, position, TIMEOUT_MS - waitedMs, answer);
       return;
     }
     long timeoutMs = TIMEOUT_MS + client.router().allowanceMs(request, position);
     client.resender().forward(request, position, timeoutMs - waitedMs, answer);
+  }
+
+  private void attemptHere(
+      Request request, Position position, long timeoutMs, Resender.Listener answer) {
+    bridge.attempt(
+        request,
+        position,
+        timeoutMs,
+        given -> {
+          if (given instanceof Answer.Onward onward && request instanceof Request.Decide call) {
+            Request.Decide sentOn = call.sentOn(onward);
+            attemptHere(sentOn, sentOn.position(), timeoutMs, answer);
+          } else {
+            answer.ended(given, false);
+          }
+        });
   }
 }

@@ -388,6 +388,7 @@ public final class Server {
           webhooks.update(shared.values());
         });
     http.gateways.start(node);
+    probeUntilReady(bulkSockets.loops().getFirst());
     log.info(
         "{} serves HTTP on {}, the binary protocol on {} and peers on {}, {} TLS",
         self.name(),
@@ -395,6 +396,19 @@ public final class Server {
         self.binary(),
         self.peer(),
         credentials == null ? "without" : "with");
+  }
+
+  /**
+   * A node's first readiness is found by asking, and {@code status} needs it though nobody asks.
+   */
+  private void probeUntilReady(EventLoop loop) {
+    node.readState(
+        loop,
+        state -> {
+          if (!state.ready()) {
+            var _ = loop.schedule(() -> probeUntilReady(loop), 200, TimeUnit.MILLISECONDS);
+          }
+        });
   }
 
   private void watchPeerPorts(LinkSettings forwarding) {

@@ -198,9 +198,7 @@ public final class Cluster implements ReplicaListener {
           foundedForRestore = joined.purpose() == Purpose.RESTORE;
           identity.enter(joined.cluster());
           identity.watch(this::isReady);
-          member =
-              new MemberServices(
-                  base, host, ranges, file, node.siblings(), onlyVoters, settings, joined);
+          member = new MemberServices(base, host, ranges, file, node, onlyVoters, settings, joined);
           member.start();
         },
         () -> member == null ? null : member.joinResponse(),

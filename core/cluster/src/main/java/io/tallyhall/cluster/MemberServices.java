@@ -17,7 +17,6 @@ import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.Traffic;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.NodeFile;
-import io.tallyhall.cluster.membership.Siblings;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.operations.AdminService;
 import io.tallyhall.cluster.operations.ClusterListings;
@@ -83,7 +82,7 @@ final class MemberServices {
       ReplicaHost host,
       LocalRanges ranges,
       NodeFile file,
-      Siblings siblings,
+      NodeMembership node,
       OnlyVoters onlyVoters,
       ClusterSettings settings,
       JoinResponse joined) {
@@ -133,7 +132,7 @@ final class MemberServices {
             base.routes,
             base.directory,
             settings.bootstrap().seeds(),
-            siblings::members,
+            node.siblings()::members,
             () -> file.content().hasMoved());
     publisher = new DescriptorPublisher(base.timers, base.routes, base.directory);
     reporter =
@@ -152,7 +151,7 @@ final class MemberServices {
             meter,
             peerLoads,
             heartbeats,
-            this::isReady);
+            () -> isReady() && (node.siblings().count() == 1 || node.hasBeenReady().get()));
     availability = new Availability(base.timers, base.agreedClock, base.replicas, host, reporter);
     readiness =
         new Readiness(

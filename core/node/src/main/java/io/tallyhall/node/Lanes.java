@@ -40,7 +40,9 @@ public final class Lanes {
   public Lanes(NodeSettings settings, List<Seat> seats, Opener opener) throws IOException {
     this.seats = seats;
     var membership = NodeMembership.of(seats.size(), seats.getFirst().environment().disk());
-    readiness = new NodeReadiness(() -> membership.siblings().admissionOfANewLane() != null);
+    readiness =
+        new NodeReadiness(
+            () -> membership.siblings().admissionOfANewLane() != null, membership.hasBeenReady());
     long[] indexBytes = new long[seats.size()];
     for (int lane = 0; seats.size() > 1 && lane < seats.size(); lane++) {
       indexBytes[lane] = RecordStore.wantedMemoryBytes(seats.get(lane).environment().disk());

@@ -1,6 +1,7 @@
 package io.tallyhall.node;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -17,21 +18,22 @@ public final class NodeReadiness {
   public record OfLane(boolean joined, boolean ready, boolean behind, boolean hasRanges) {}
 
   private final BooleanSupplier admitsLanes;
-  private volatile boolean hasBeenReady;
+  private final AtomicBoolean hasBeenReady;
 
-  NodeReadiness(BooleanSupplier admitsLanes) {
+  NodeReadiness(BooleanSupplier admitsLanes, AtomicBoolean hasBeenReady) {
+    this.hasBeenReady = hasBeenReady;
     this.admitsLanes = admitsLanes;
   }
 
   boolean judge(List<OfLane> lanes) {
-    if (!hasBeenReady) {
+    if (!hasBeenReady.get()) {
       boolean allMayJoin = admitsLanes.getAsBoolean();
       if (!lanes.getFirst().ready()
           || lanes.stream().anyMatch(OfLane::behind)
           || lanes.stream().anyMatch(lane -> !lane.ready() && (lane.joined() || allMayJoin))) {
         return false;
       }
-      hasBeenReady = true;
+      hasBeenReady.set(true);
     }
     List<OfLane> deciding = lanes.stream().filter(OfLane::hasRanges).toList();
     return deciding.isEmpty()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.node.NodeReadiness.OfLane;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class NodeReadinessTest {
@@ -13,7 +14,7 @@ class NodeReadinessTest {
 
   @Test
   void onlyTheFirstReadinessNeedsEveryLaneCaughtUpAtOnce() {
-    var node = new NodeReadiness(() -> true);
+    var node = new NodeReadiness(() -> true, new AtomicBoolean());
     assertThat(node.judge(List.of(STARTING, READY))).isFalse();
     assertThat(node.judge(List.of(READY, TOLD_OF_A_RANGE))).isFalse();
     assertThat(node.judge(List.of(READY, READY))).isTrue();

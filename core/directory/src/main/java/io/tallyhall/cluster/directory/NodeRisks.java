@@ -60,7 +60,7 @@ final class NodeRisks {
   /** One wrong clock is outvoted. Several that agree hold up repairs and drains. */
   private Stream<String> sharedErrorOf(Report report) {
     return wrongClocks.values().stream()
-        .filter(other -> other.member().host().compareTo(report.member().host()) > 0)
+        .filter(other -> other.member().name().compareTo(report.member().name()) > 0)
         .filter(
             other -> MajorityClock.areAlike(other.clockErrorMillis(), report.clockErrorMillis()))
         .limit(1)

@@ -145,18 +145,24 @@ public final class WaitAdvice {
 
   /** It advises no vouch, since only the operator knows which folder ran in a trial. */
   private Optional<AdminReply.Wait> waitForAChoice(RangeDescriptor group, List<StuckOn> stuck) {
+    String remedy =
+        nodesOf(stuck, StuckReplica::damaged).isEmpty()
+            ? "stop the side that ran in a trial, keep its folders, and vouch for any node that still waits"
+            : "one is also damaged or old, so put back the real, newest folders or, if those are lost for good, stop one side and run backup --salvage";
     return stuck.stream()
         .filter(each -> each.stuck().waitsFor() == ReplicaView.Wait.RIVALS)
         .max(Comparator.comparingInt(each -> each.stuck().unheard().size()))
-        .map(each -> waitForAChoice(group, each.node(), each.stuck().unheard()));
+        .map(each -> waitForAChoice(group, each.node(), each.stuck().unheard(), remedy));
   }
 
-  private AdminReply.Wait waitForAChoice(RangeDescriptor group, long node, List<Long> rivals) {
+  private AdminReply.Wait waitForAChoice(
+      RangeDescriptor group, long node, List<Long> rivals, String remedy) {
     String text =
-        "a choice between the folders of %s on one side and %s on the other, which have different histories: stop the side that ran in a trial, keep its folders, and vouch for any node that still waits"
+        "a choice between the folders of %s on one side and %s on the other, which have different histories: %s"
             .formatted(
                 reports.name(node),
-                rivals.stream().map(reports::name).sorted().collect(joining(", ")));
+                rivals.stream().map(reports::name).sorted().collect(joining(", ")),
+                remedy);
     List<String> both =
         Stream.concat(Stream.of(node), rivals.stream()).map(reports::name).sorted().toList();
     return new AdminReply.Wait(group.group(), text, both, null);

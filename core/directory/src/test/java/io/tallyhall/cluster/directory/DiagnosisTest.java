@@ -318,6 +318,17 @@ class DiagnosisTest {
     assertThat(health.unavailable()).hasSize(2).allMatch(wait -> wait.vouch() == null);
   }
 
+  @Test
+  void rivalsAreAdvisedNoVouchThatAnOldDiskWouldRefuse() {
+    up(2, stuck(ReplicaView.Wait.RIVALS, true, 4L));
+    up(3, stuck(ReplicaView.Wait.RIVALS, true, 4L));
+    up(4, stuck(ReplicaView.Wait.RIVALS, false, 2L, 3L));
+
+    assertThat(health(List.of(2L, 3L, 4L), List.of()).unavailable().getFirst().waitsFor())
+        .contains("different histories", "--salvage")
+        .doesNotContain("vouch");
+  }
+
   private void leading(long node, int ranges, Arrears arrears) {
     var load = new Load(0, 0, 0, 0, ranges, ranges, true, 1, false, null, 0, 0, false);
     reports.up(

@@ -58,6 +58,23 @@ class LanesTest extends NodesWithLanes {
   }
 
   @Test
+  void statusIsNotHealthyWhileANodeWaitsForALaneThatIsNotListedYet() {
+    lanes = 1;
+    start(3);
+    machine(2).kill();
+    world.runFor(5 * SECOND);
+    lanes = 3;
+    machine(2).start();
+
+    for (int look = 0; look < 2_000 && !machine(2).isReady(); look++) {
+      String state = status().state();
+      assertThat(state.equals("healthy") && !machine(2).isReady()).isFalse();
+      world.runFor(5 * MILLI);
+    }
+    assertThat(machine(2).isReady()).isTrue();
+  }
+
+  @Test
   void aNodeIsDrainedAndRemovedAsOne() {
     start(4);
     admin(new AdminRequest.Drain("n4", false), AdminReply.Done.class);
