@@ -1,4 +1,4 @@
-# A minority of the clocks has no time
+# What a minority of the clocks may do
 
 ## The problem
 
@@ -6,7 +6,20 @@ Two nodes of five are a majority of a range, so 0.5.0 let them go on in a cut wh
 stamped ahead by all that they gained: over a second within 20 s in `LeapingPairTest`. Three rules about gaps and objections had each closed one form of
 this, and left the next.
 
-## Options
+## The rule
+
+Most of a range must decide, even if it is a minority of the cluster. To two nodes alone, right clocks and clocks that are wrong together look the same. So their time **may go on where it is, but gains nothing**.
+It [gives no other node a time and drops no record](bugs/largest-zone-takes-the-time-along.md), and these three limits close the other ways in which it could spread.
+
+| It does not | Otherwise |
+|---|---|
+| Begin further from the latest stamp than the limit on jumps | Its stamps would [lock the true time out](bugs/two-early-wrong-clocks-stop-the-cluster.md) at the next start. |
+| Outlast a believable objection, if it began with a start or a pause | Two machines that boot wrong would outvote their range's third. An objection is believable if it is within that limit too, or its node has watched its time pass. |
+| Gain most of a range's votes by a move | [Repair](bugs/repair-hands-the-time-to-wrong-zone.md) would make it a majority. |
+
+Two wrong clocks that nobody contradicts can still stamp their own ranges, by up to an hour at a start and by whatever they drift afterwards. The promises exclude that. Nodes that know of no stamp at all have no such bound.
+
+## What 0.6.0 tried
 
 | Option | Result |
 |---|---|
@@ -21,7 +34,7 @@ A borrowed clock counts only if it answers. A node that has lost a zone finds so
 The first version borrowed whenever any peer was silent. While 210 nodes form a cluster with 80 ms handshakes, many peers look silent, and the extra
 handshakes kept it from forming within 120 s. Borrowing only while the peers that answer are no majority, it forms in 37 s.
 
-## The price
+## The price in 0.6.0
 
 A range whose majority is cut off with a minority of the cluster now refuses, where it used to decide. Refusing is allowed, and a stamp in the wrong period is
 not. For the same reason two waits that were listed as faults are right, and their tests now demand them: two nodes of four that restart at once

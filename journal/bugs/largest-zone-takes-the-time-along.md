@@ -18,8 +18,7 @@ Leaders without a time also passed the directory round, and each new leader of i
 
 **Cost.** Two of a range's three clocks that run fast together in a cut stamp that range ahead again, as in 0.5.0. So do two that leap together, if the cut lasts 15 s more. To the pair, both runs are the same as a plain cut, so no rule can refuse in one and decide in the other.
 
-**Still open.** While no node has a time, the directory is still passed round (`AgreedTimeTest.theDirectoryKeepsItsLeaderWhileNobodyHasTheTime`). Leaving it out of `LeadershipTransfer.stepAsideUnless` cures that.
-But it also shifts the histories of `RestoreDifferentialTest`, two of which then failed. One restored a row with 880 used for 877, and did not name it. The other named a period needlessly. Those are not traced.
+The directory was [mended later](directory-passed-round-without-time.md), and [three more limits](../minority-of-clocks.md#the-rule) were added.
 
 **Tests.** `AgreedTimeTest`: `withoutTheLargestZoneTheRestHaveTheTimeThroughPausesAndRestartsButDropNoRecords` and `theHalfThatIsLeftFindsTheTimeAfterRestartingAtOnce`.
 `MajorityClockTest` has one for each limit.

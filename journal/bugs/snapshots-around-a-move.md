@@ -14,4 +14,5 @@ the old membership. The later one had other commits in that range, so it became 
 **Since 0.7.0** `status` [names the node that is not ready](healthy-beside-unready-nodes.md). No safe rule was found that ends the wait unaided. Until the later folder starts, the three earlier ones have exactly the bytes of a power cut before the move, so they must go on.
 From then on each side has commits that the other lacks. Making the later node ready would throw away the only copy of some acknowledged decisions, which only an operator may choose.
 
-The advice of `status` does not end this wait if the later node is the one that is stopped. On real processes the other three then refused a `vouch`, since they had learned that their folders were old.
+`status` also advised a `vouch` that was refused, since the other three knew from their boot notes that their folders were old. Giving the later node an empty folder did not help either.
+Beside an old or damaged disk it now advises stopping one side and salvaging (`DiagnosisTest.rivalsAreAdvisedNoVouchThatAnOldDiskWouldRefuse`). On real processes, that salvage exited 0 once the later node was stopped.

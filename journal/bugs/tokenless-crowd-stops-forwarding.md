@@ -11,7 +11,8 @@ after a second, on a port for 200, 29 of 100 connections with the forwarding tok
 Now, when the places run out, every refused connection that has greeted is closed, and 100 of 100 got in.
 The cost is that such a caller may be closed before it hears `busy`, and that the node shakes hands with more of the crowd.
 
-**Still open.** Connections that never greet keep their places. Closing the older half, greeted or not, also let 100 of 100 in. It was dropped because
-a fast crowd would then close a far node's connection during every handshake, where now it only has to try again.
+**Connections that never greet** kept their places until 0.7.0. Closing the older half, greeted or not, was dropped because a fast crowd would then close a far node's connection during every handshake.
+Now, once over half of the places are silent, a newcomer takes the place of the oldest one from the host that has most. The place passes at once, since a crowd that reconnects would win any that was merely freed.
+A node that shares the crowd's address, as behind one proxy, has at least 128 newcomers' time to greet.
 
 **Tests.** `ConnectionLimitTest.aNodeStaysBeyondTheLimitAndFreesItsPlaceAmongTheRefused`, `refusedCallersThatHaveGreetedGiveWayOnceThePlacesRunOut` and `aCrowdThatNeverGreetsLeavesANodeAWayIn`.

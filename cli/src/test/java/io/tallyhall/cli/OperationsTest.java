@@ -158,7 +158,10 @@ class OperationsTest {
   void aNodeThatIsCutOffFollowsAKeyToItsSubject() throws Exception {
     try (ProcessCluster cluster = ProcessCluster.start(dir, 1, "--testing")) {
       Http http = cluster.http(0);
-      http.put("/v1/workspaces/acme/limits/t", "{'limit':9,'period':'lifetime','per':'subject'}")
+      http.send(
+              "PUT",
+              "/v1/workspaces/acme/limits/t",
+              "{'limit':9,'period':'lifetime','per':'subject'}")
           .expect(200, "ok");
       String hold = "{'workspace':'acme','key':'k','amounts':{'t':1}%s}";
       http.post("/v1/reserve", hold.formatted(",'subject':'ann'")).expect(200, "allowed");

@@ -1,0 +1,22 @@
+# Sign-ups wait for the range that has the plans
+
+This bug is **open** in part.
+
+**Found by** a model that tested plans on real processes.
+
+**How it shows.** While that range has no leader, no first charge is decided, even in a range that has its majority. Those calls also ended `unknown`, though nothing was in doubt.
+
+**Cause.** A leader reads the default plan afresh for each first call. Each attempt waited a second for it, so the last one was still waiting at the call's deadline.
+
+**Fixed.** Once one call has waited in vain, the leader refuses at once, and goes on asking until it is answered. Calls now end `busy` (`PlansTest.aFirstCallIsBusyWhileThePlansCannotBeRead`).
+
+**Why the wait stays.** A leader cannot tell whether the plans' range is dead or is deciding beyond a cut. In the second case, a smaller default may have been acknowledged and applied, and a remembered copy would admit work beyond it.
+So either a sign-up waits for the plans' range, or a change of the default waits for every range. These ways were compared by reasoning, and none was built.
+
+| Way | Why not |
+|---|---|
+| Use the last plan that was read | It gives the wrong answer above, and a new leader has read none. |
+| Lease the plan for a time | It covers only an outage shorter than the lease, and an election already ends within a second. |
+| Log a copy in every range, and withdraw all copies before a change | It is exact. But any unavailable range then stops changes of the default, and splits, merges, images and restores must all carry the copy. |
+
+**Test.** [Its case](../../testing/known-issues/cases/plans-range-gates-sign-ups.py) is expected to fail.
