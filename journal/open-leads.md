@@ -82,7 +82,6 @@ A seed repeats its run only on the build that found it.
 - With one node of 0.6.0 and a cut between the two new ones, `status` once said `partly_unavailable`. No calls were tried.
 - A drain was once refused just after a restart and a pause.
 - An `adopt` to new addresses with one of four nodes dead left 16 of 28 ranges waiting for that node or a `vouch`.
-- Under `/v1/testing/partition`, a call on a subject's key failed with "Onward is not served over HTTP".
 - A frozen node left up to 11 calls unanswered. ([story](frozen-nodes.md))
 - One stalled workspace's gateway records may fill a node's memory for them, and delay those of others.
 
