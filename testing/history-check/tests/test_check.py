@@ -72,6 +72,10 @@ def grant_and_small_raise(limit: int) -> Doctor:
     return doctor
 
 
+def denied_after_the_cut(amount: int) -> Doctor:
+    return lambda script: script.add("try", 19.2, "check", denied(19.2), amounts=tokens(amount))
+
+
 def read_during_the_cut(next_limit: int) -> Doctor:
     shown = answer("ok", usage=usage(110, 55, next_limit=next_limit))
     return lambda script: script.add("during cut", 18, "usage", shown)
@@ -174,6 +178,9 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
     ("changes", "a late copy taken for new", repeated("create", 82, version=7)),
     ("changes", "a version goes back", amend("get", version=4)),
     ("cuts", "a cut ignored", amend("after cut", usage=usage(66, 55, next_limit=20))),
+    ("cuts", "a cut takes from a grant", amend("after cut", usage=usage(64, 55, next_limit=20))),
+    ("cuts", "a grant after a cut gives too little", grant_and_small_raise(69)),
+    ("P8", "denied what a grant has left after a cut", denied_after_the_cut(10)),
     ("cuts", "a cut not shown", amend("after cut", usage=usage(65, 55))),
     ("cuts", "a cut shown half done", read_during_the_cut(60)),
     ("cuts", "a small raise on top of what is used", grant_and_small_raise(71)),
@@ -245,6 +252,7 @@ class CheckTest(unittest.TestCase):
             both(LONGER_RETENTION, backdated("allowed")),
             denied_beside_an_expired_hold(10.9),
             grant_and_small_raise(70),
+            denied_after_the_cut(11),
         ):
             script = Script()
             doctor(script)

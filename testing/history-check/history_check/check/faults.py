@@ -27,6 +27,7 @@ class Timeline:
         }
         self._skews = [(f.began, f.ended) for f in faults if f.fault in _SKEWS]
         self._retentions = [f for f in faults if f.fault == "retention" and not f.problem]
+        self.upgraded_at = max((f.ended for f in faults if f.fault == "upgraded"), default=0)
 
     def between(self, kinds: tuple[str, ...], first: float, last: float) -> bool:
         starts = self._starts[kinds]

@@ -1,5 +1,6 @@
 """Bounds on a limit's figures in one period, at any time, from the history alone."""
 
+import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
@@ -31,6 +32,8 @@ class Size:
     granted: int = 0
     paid: int = 0
     """The most that the size had paid before a cut, if there are grants. They come on top of it."""
+    cuts: tuple[float, ...] = ()
+    """When each cut was sent that may have gone below what was taken, if there are grants."""
 
 
 @dataclass
@@ -58,7 +61,7 @@ class Ledger:
         self.least_taken, self.expired = least.least_taken, least.expired
         self.most_work, self.most_held = most.most_work, most.most_held
         self.quiet_from = max([self.end, *most.hold_ends])
-        self._sizes = self._fold(limit.changes)
+        self._sizes = self._fold(limit.changes, timeline.upgraded_at)
         self._superseded = [size.change.span.latest for size in self._sizes[1:]]
         self._proposed = [size.change.span.earliest for size in self._sizes]
 
@@ -90,7 +93,21 @@ class Ledger:
         return self._sizes[first : max(first + 1, bisect_right(self._proposed, span.latest))]
 
     def least_limit(self, span: Span) -> int:
-        return min(size.least for size in self.sizes(span))
+        return min(max(size.least, self._least_kept(size, span)) for size in self.sizes(span))
+
+    def _least_kept(self, size: Size, span: Span) -> int:
+        """A cut takes nothing from a grant, so those come on top of what the size has paid."""
+        before = (Span(min(cut, span.earliest), span.latest) for cut in size.cuts)
+        return max((self._least_paid(since) + size.granted for since in before), default=0)
+
+    def _least_paid(self, since: Span) -> int:
+        """What the size had paid at the span's start, less all that holds may have given back."""
+        then = Span(since.earliest, since.earliest)
+        sizes = self.sizes(then)
+        put = min(size.least - size.granted for size in sizes)
+        kept = self.least_taken(since)
+        given_back = min(self.most_held(then), self.most_taken(then) - kept)
+        return max(min(kept, put - given_back), min(kept - sizes[-1].granted, put))
 
     def most_limit(self, span: Span) -> int:
         return max(size.most for size in self.sizes(span))
@@ -98,10 +115,11 @@ class Ledger:
     def most_spendable(self, span: Span) -> int:
         return max(max(size.spendable, size.paid + size.granted) for size in self.sizes(span))
 
-    def _fold(self, changes: list[Change]) -> list[Size]:
+    def _fold(self, changes: list[Change], upgraded_at: float) -> list[Size]:
         created = changes[0].request["limit"]
         sizes = [Size(created, created, created, created, changes[0])]
         granted = paid = 0
+        cuts: tuple[float, ...] = ()
         for change in changes[1:]:
             last, span = sizes[-1], change.span
             if change.op == "grant":
@@ -113,6 +131,7 @@ class Ledger:
                     sizes.append(Size(least, most, spendable, asked, change))
             elif change.op != "put":
                 sizes.append(Size(0, last.most, last.spendable, last.asked, change))
+                cuts = ()
             elif span.earliest < self.end + CLOCK_SECONDS:
                 least = asked = change.request["limit"] + granted
                 if is_raise := asked >= last.asked:
@@ -121,13 +140,16 @@ class Ledger:
                     most = max(asked, min(last.most, self.most_taken(span)))
                     spendable = asked
                     paid = min(max(paid, last.asked - granted), self.most_taken(span))
+                    # The release before the upgrade took grants with its cuts.
+                    if paid > change.request["limit"] and span.earliest > upgraded_at:
+                        cuts += (math.nextafter(span.earliest, 0),)
                 if span.latest > self.end - CLOCK_SECONDS:
                     least, most = min(least, last.least), max(most, last.most)
                     spendable = max(spendable, last.spendable)
                 sizes.append(Size(least, most, spendable, asked, change, is_raise))
             if granted:
                 most = max(sizes[-1].most, paid + granted)
-                sizes[-1] = replace(sizes[-1], most=most, granted=granted, paid=paid)
+                sizes[-1] = replace(sizes[-1], most=most, granted=granted, paid=paid, cuts=cuts)
         return sizes
 
 

@@ -45,12 +45,13 @@ def named(delivery: Attempt) -> Alert:
 
 
 def due(book: Book) -> set[Alert]:
-    """Those of the periods that were seen to be final, and did not pass wholly in an outage."""
+    """Those of the periods that were seen to be final, even with no work."""
     alerts: set[Alert] = set()
     for workspace in book.workspaces("alerts") + book.workspaces("soft"):
         budget = Budget(book, {"workspace": workspace})
         for _, row in budget.rows:
-            if row["final"] and (works := budget.periods.get(budget.period_of(row))):
+            if row["final"]:
+                works = budget.periods.get(budget.period_of(row), ())
                 period = workspace, seconds(row["period_start"])
                 alerts.add((*period, "final", None))
                 alerts |= {(*period, "threshold", it) for it in PERCENTS if _reaches(row, it)}

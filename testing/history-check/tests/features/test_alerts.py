@@ -5,6 +5,7 @@ import json
 from history_check.features.alerts import signature
 from history_check.history import Json
 
+from ..honest import at
 from .story import Story, StoryTest, row
 
 _SECRET = "whsec_c2VjcmV0"
@@ -17,6 +18,7 @@ def _tell(
     secret: str = _SECRET,
     final_used: int = 300,
     denial: bool = True,
+    idle_final: bool = True,
 ) -> Story:
     story = Story("alerts-steady")
 
@@ -36,6 +38,11 @@ def _tell(
     story.now = 70
     deliver("final", "final", {"usage": row(600, final_used, final=True)})
     story.read(row(600, 300, final=True))
+    story.now = 130
+    idle = row(600, 0, final=True) | {"period_start": at(60), "period_end": at(120)}
+    if idle_final:
+        deliver("final", "idle", {"usage": idle})
+    story.read(idle)
     return story
 
 
@@ -43,6 +50,9 @@ class AlertsTest(StoryTest):
     def test_a_refused_alert_must_come_again(self) -> None:
         lies = ({"refused": kind} for kind in ("threshold", "first_denial", "final"))
         self.assert_catches("alerts", _tell, *lies)
+
+    def test_a_period_with_no_work_needs_its_final_alert(self) -> None:
+        self.assert_catches("alerts", _tell, {"idle_final": False})
 
     def test_false_alerts(self) -> None:
         self.assert_catches(
