@@ -51,9 +51,7 @@ class AbsorptionTest {
   @ValueSource(ints = {1, 1_500})
   void aDiskFromWhenTheAbsorbedRangeLaggedGetsItsKeys(int laterKeys) throws IOException {
     cluster.run(2_000);
-    cluster.loses =
-        packet ->
-            packet.touches(c) && (packet.isRaftOf(right) || packet.topic() == Peers.Topic.SNAPSHOT);
+    keepTheRightFrom(c);
     addToTheRight();
     cluster.add(0, 1_500);
     cluster.run(2_000);
@@ -67,6 +65,27 @@ class AbsorptionTest {
     c.restore(lagging);
     c.start();
 
+    assertMergedEverywhere();
+  }
+
+  /** A snapshot usually leaves out the files from before its receiver's last entry. */
+  @Test
+  void aVoterBehindTheMergeIsSentTheAbsorbedRangesOlderFilesToo() throws IOException {
+    cluster.run(2_000);
+    keepTheRightFrom(c);
+    cluster.add(FIRST_RIGHT_KEY, FIRST_RIGHT_KEY + 5_000);
+    cluster.founders().forEach(node -> node.records().flush(() -> {}));
+    cluster.run(2_000);
+    cluster.add(0, 1);
+    cluster.run(2_000);
+    Map<String, byte[]> lagging = c.backUp();
+    cluster.heal();
+    seal();
+    absorb();
+    cluster.add(2_000, 3_500);
+    c.kill();
+    c.restore(lagging);
+    c.start();
     assertMergedEverywhere();
   }
 
@@ -92,6 +111,13 @@ class AbsorptionTest {
 
   private void addToTheRight() {
     cluster.add(FIRST_RIGHT_KEY, FIRST_RIGHT_KEY + 20);
+  }
+
+  private void keepTheRightFrom(TestNode node) {
+    cluster.loses =
+        packet ->
+            packet.touches(node)
+                && (packet.isRaftOf(right) || packet.topic() == Peers.Topic.SNAPSHOT);
   }
 
   private void seal() {

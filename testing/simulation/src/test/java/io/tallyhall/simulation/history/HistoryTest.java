@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PeriodKind;
@@ -287,6 +289,32 @@ class HistoryTest {
   private static LimitUsage row(String name, long limit, long used, long overage) {
     return new LimitUsage(
         name, "tokens", limit, used, 0, limit, 0, Answer.NEVER, false, false, overage);
+  }
+
+  @Test
+  void acceptsAFeedThatPassesAnOpenHold() {
+    feedACommitsRowAfter(1_000);
+    history.check();
+  }
+
+  @Test
+  void catchesAFeedThatPassesACommittedHold() {
+    feedACommitsRowAfter(1_001);
+    assertBroken("feed");
+  }
+
+  /** The row comes once complete_through is that far past the commit's answer. */
+  private void feedACommitsRowAfter(long millis) {
+    history.lineItems().noteItemising("w", tick());
+    var row =
+        new FeedRow("1", FeedRow.Type.BILLED, "w", "a", tokens(4), nowMs, null, null, Labels.NONE);
+    answer(reserve("a", 4), held());
+    nowMs += 30_000;
+    answer(
+        Request.Decide.commit("w", "a", tokens(4)),
+        new Answer.Committed(tokens(4), Amounts.NONE, false));
+    var late = new LineItemCheck.Overtaken(row, nowMs + millis);
+    history.lineItems().noteReaders("w", () -> List.of(row), () -> List.of(late));
   }
 
   private void assertBroken(String rule) {

@@ -137,7 +137,7 @@ class LeapingPairTest extends ShopOnThreeNodes {
     for (int i = 0; i < 400; i++) {
       if (i == 200) {
         heal.run();
-      } else if (i == 300) {
+      } else if (i == 210) {
         leadsMs.clear();
       }
       pair.forEach(machine -> machine.leap(10));
@@ -147,7 +147,7 @@ class LeapingPairTest extends ShopOnThreeNodes {
           .allMatch(millis -> millis == null || millis < world.epochMillis() + 1_000);
     }
 
-    assertThat(leadsMs).allMatch(lead -> lead < 1_000);
+    assertNoStampWasAhead();
   }
 
   /** The others still tell the time, but cannot replace it. */
