@@ -287,7 +287,7 @@ public final class Server {
         new HugePages(),
         new JdkZones(),
         bootNotes,
-        webhooks.answeringOn(thread));
+        webhooks.answeringOn(thread, () -> lane(lane).logic().overrulingMillis()));
   }
 
   private void listen() throws IOException {

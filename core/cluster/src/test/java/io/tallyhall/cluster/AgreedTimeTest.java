@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AgreedTimeTest {
   private static final long TWO_DAYS = 2 * 86_400_000L;
@@ -329,6 +330,27 @@ class AgreedTimeTest {
     cluster.run(18_000);
     assertThat(left).allMatch(node -> node.agreedClock().mayStampBy());
     assertThat(left).noneMatch(node -> node.agreedClock().mayForgetBy());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a first readiness waits for every range",
+      withExceptions = AssertionError.class)
+  void twoOfFiveThatRestartWithoutTheRestAreReadyForTheRangesThatTheyShare() {
+    fiveThatHaveDecided();
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.subList(0, 2).forEach(TestNode::start);
+    cluster.run(10_000);
+    cluster
+        .running()
+        .forEach(
+            node ->
+                cluster.admin(node, new AdminRequest.Vouch(node.name), AdminReply.Vouched.class));
+
+    cluster.run(60_000);
+
+    assertThat(cluster.running().stream().filter(node -> !node.cluster.replicas().led().isEmpty()))
+        .allMatch(TestNode::isReady);
   }
 
   @Test

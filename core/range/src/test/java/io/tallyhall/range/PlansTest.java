@@ -348,6 +348,14 @@ class PlansTest {
     rig.delivers = _ -> false;
 
     assertThat(rig.charge("k", 1).status()).isEqualTo(Status.BUSY);
+    assertThat(rig.send(Request.Decide.check(SHOP, tokens(1))))
+        .as("at once, so that no resend is still waiting at its deadline")
+        .extracting(Answer::status)
+        .containsExactly(Status.BUSY);
+
+    rig.delivers = _ -> true;
+    rig.pass(300);
+    assertThat(rig.charge("k", 1).status()).isEqualTo(Status.ALLOWED);
   }
 
   @Test

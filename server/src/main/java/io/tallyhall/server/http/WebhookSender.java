@@ -16,7 +16,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -27,6 +26,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,15 +77,20 @@ public final class WebhookSender {
     return Webhook.in(settings);
   }
 
-  public AlertReceiver answeringOn(Executor decisionThread) {
+  /**
+   * Receivers refuse a post with a wrong time, so {@code overrulingMillis} goes before the clock.
+   */
+  public AlertReceiver answeringOn(
+      Executor decisionThread, Supplier<@Nullable Long> overrulingMillis) {
     return new AlertReceiver() {
       @Override
       public void send(Alert alert, Consumer<Boolean> done) {
         Map<String, String> now = settings;
         if (now.containsKey(Webhook.SETTING)) {
+          long nowMs = requireNonNullElse(overrulingMillis.get(), System.currentTimeMillis());
           var _ =
               CompletableFuture.supplyAsync(
-                      () -> request(requireNonNull(Webhook.in(now)), alert), thread)
+                      () -> request(requireNonNull(Webhook.in(now)), alert, nowMs / 1_000), thread)
                   .thenComposeAsync(WebhookSender.this::post, thread)
                   .handle(WebhookSender.this::count)
                   .thenAccept(isTaken -> decisionThread.execute(() -> done.accept(isTaken)));
@@ -137,9 +142,8 @@ public final class WebhookSender {
     }
   }
 
-  private static HttpRequest request(Webhook webhook, Alert alert) {
+  private static HttpRequest request(Webhook webhook, Alert alert, long epochSeconds) {
     String id = "msg_" + alert.id();
-    long epochSeconds = Instant.now().getEpochSecond();
     byte[] body = body(alert);
     return HttpRequest.newBuilder(URI.create(webhook.url()))
         .header("Content-Type", "application/json")

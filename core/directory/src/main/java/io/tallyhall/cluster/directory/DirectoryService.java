@@ -477,7 +477,7 @@ public final class DirectoryService {
             .reduce(policy.wanted(state.names().size()), Math::max);
     return staying >= needed
         ? null
-        : "only %d nodes would be left for %d replicas; add a node first"
+        : "only %d nodes would be left for %d replicas; first add a node, or start any that is down"
             .formatted(staying, needed);
   }
 }

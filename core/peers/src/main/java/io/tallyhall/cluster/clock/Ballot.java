@@ -75,19 +75,18 @@ final class Ballot {
   }
 
   /**
-   * The times of day that would gain most of a range's votes if its voters changed so.
+   * Whether doubtful clocks that agree would gain most of a range's votes if its voters changed so.
    *
-   * @param atWorst counts the nodes that have not answered for each of them
+   * @param atWorst counts the nodes that have not answered among them
    */
-  LongStream gainers(Set<String> before, Set<String> after, boolean atWorst) {
-    return all(Vote::isPrecise)
-        .mapToLong(Vote::wall)
-        .filter(
-            time -> {
-              Predicate<String> shows = who(vote -> vote.wallShows(time))::contains;
-              return !areMost(before, shows)
-                  && areMost(after, shows.or(node -> atWorst && !votes.containsKey(node)));
-            });
+  boolean tips(Set<String> before, Set<String> after, Predicate<Vote> doubtful, boolean atWorst) {
+    return all(doubtful.and(Vote::isPrecise))
+        .map(one -> who(doubtful.and(vote -> vote.wallShows(one.wall()))))
+        .filter(alike -> !areMost(before, alike::contains))
+        .anyMatch(
+            alike ->
+                areMost(
+                    after, node -> alike.contains(node) || (atWorst && !votes.containsKey(node))));
   }
 
   private static boolean areMost(Set<String> range, Predicate<String> nodes) {

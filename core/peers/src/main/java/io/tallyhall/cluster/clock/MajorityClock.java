@@ -302,7 +302,7 @@ public final class MajorityClock implements AgreedClock {
     }
     Ballot ballot = ballotOf(voters, checkOwnClocks());
     boolean proven = isKnown() && ballot.proves(offset);
-    return ballot.gainers(before, after, atWorst).anyMatch(time -> !proven || !agree(time, offset));
+    return ballot.tips(before, after, vote -> !proven || !vote.wallShows(offset), atWorst);
   }
 
   private Ballot ballotOf(Electorate electorate, long now) {

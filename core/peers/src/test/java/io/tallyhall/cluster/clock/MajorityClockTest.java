@@ -174,6 +174,16 @@ class MajorityClockTest {
   }
 
   @Test
+  void aRightClockThatIsNearAWrongOneTipsNoRange() {
+    hearAll();
+    vote("n1", report(700, true));
+    vote("n3", report(300, true));
+    Set<String> range = Set.of(SELF, "n1", "n2");
+
+    assertThat(agreed.mightTip(range, Set.of(SELF, "n1", "n3"))).isFalse();
+  }
+
+  @Test
   void aStepAheadCountsOnlyFromTheLatestStamp() {
     long day = 86_400_000;
     long stamp = own.wallMillis() + 300 * day;
