@@ -1553,11 +1553,11 @@ components:
       properties:
         requests: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/BatchItem" } }
     PutLimit:
-      description: An option that is left out keeps its value.
       type: object
       description: >-
         The meter defaults to the name, and the zone to the anchor's offset or else UTC. Without
-        `replace`, only `limit`, `rollover` and `alert_at` can change.
+        `replace`, only `limit`, `rollover` and `alert_at` can change. An option that is left out
+        keeps its value.
       additionalProperties: false
       required: [limit, period]
       properties:

@@ -257,3 +257,20 @@ def test_the_server_knows_the_same_fields(cluster: Cluster, name: str) -> None:
 def test_every_enum_is_of_text() -> None:
     """Generated Java clients do not compile otherwise."""
     assert not re.search(r'"enum": \[[^"]', json.dumps(SPEC))
+
+
+def repeated_keys(node):
+    """PyYAML keeps the last of two equal keys, but generators of clients refuse the file."""
+    if isinstance(node, yaml.SequenceNode):
+        for item in node.value:
+            yield from repeated_keys(item)
+    elif isinstance(node, yaml.MappingNode):
+        keys = [key.value for key, _ in node.value]
+        for key, value in node.value:
+            if keys.count(key.value) > 1:
+                yield f"{key.value} on line {key.start_mark.line + 1}"
+            yield from repeated_keys(value)
+
+
+def test_no_key_is_repeated():
+    assert not list(repeated_keys(yaml.compose((ROOT / "docs" / "openapi.yaml").read_text())))
