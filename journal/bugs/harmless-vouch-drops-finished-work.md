@@ -1,0 +1,16 @@
+# After a vouch that lost nothing, finished work can get `too_old`
+
+**Found by** a model that tested [a vouch's mark](vouch-leaves-no-mark.md). It is open, and no fix is possible for most such work.
+
+**How it showed.** After a power cut, one machine stayed dead, and the operator vouched for two sound folders. Records that were first sent during the outage were then refused. The same happens to [Envoy's stored records](vouch-drops-records-that-waited-on-disk.md) that had an attempt in doubt.
+
+**Why no rule can take them.** Take a key that was first sent before B's last start, and two histories. In the first, it reached no node, and B rebooted on its own disk.
+In the second, A and B decided it while C was cut off, and B rebooted on a copy from before that. A is lost in both, and B and C have the same bytes and get the same calls.
+So they must give the same answer. In the second history, deciding the key is a second decision, which may differ from one that a caller has acted on or a reader of the feed has billed. Refusing is allowed, and that is not.
+
+**What we narrowed.** Work that is first sent over a minute after the last start is billed, however long the range then waits for its operator.
+That minute is the rest of the bug. `first_sent_at` comes from the caller's clock, so without it a lost key from a caller whose clock is a little ahead would be decided twice. A shorter allowance only moves that edge.
+
+**Not built.** Nodes could remember the keys that they turned away while the range waited. That shows that a key was sent then, but not that it was never sent before.
+
+**Case.** `testing/known-issues/cases/harmless-vouch-drops-finished-work.py`. Waiting for the missing node avoids it.
