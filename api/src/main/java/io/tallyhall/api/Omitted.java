@@ -51,7 +51,7 @@ public record Omitted(int bits) {
 
   /** The given spec with the earlier one's values for these fields, as far as they fit the rest. */
   public LimitSpec fill(LimitSpec given, LimitSpec earlier) {
-    Omitted kept = given.period() == earlier.period() ? this : but(Field.EVERY, Field.SLIDING);
+    Omitted kept = keptAcross(given, earlier);
     if (!has(Field.ANCHOR)
         && !Objects.equals(given.anchorMs(), earlier.anchorMs())
         && earlier.followsItsAnchorsOffset()) {
@@ -67,11 +67,15 @@ public record Omitted(int bits) {
   /** The field, if any, that says what the limit counts and that {@link #fill} cannot keep. */
   @Nullable Field displacedBy(LimitSpec given, LimitSpec earlier) {
     LimitSpec filled = fill(given, earlier);
-    Omitted kept = given.period() == earlier.period() ? this : but(Field.SLIDING);
+    Omitted kept = keptAcross(given, earlier);
     return Stream.of(Field.PER, Field.SLIDING)
         .filter(field -> kept.has(field) && copied(field, earlier, filled).isEmpty())
         .findFirst()
         .orElse(null);
+  }
+
+  private Omitted keptAcross(LimitSpec given, LimitSpec earlier) {
+    return given.period() == earlier.period() ? this : but(Field.EVERY, Field.SLIDING);
   }
 
   private static Optional<LimitSpec> copied(Field field, LimitSpec from, LimitSpec to) {

@@ -51,6 +51,9 @@ final class MissingReplicas {
   /** Of the groups that were named, and have no replica here. */
   private final Map<Long, RangeDescriptor> newest = new HashMap<>();
 
+  /** They named a missing group in the last round, and may share no other with this node by now. */
+  private final Set<Long> accusers = new TreeSet<>();
+
   private List<Long> missing = List.of();
 
   MissingReplicas(
@@ -76,6 +79,8 @@ final class MissingReplicas {
         .map(newest::get)
         .filter(Objects::nonNull)
         .forEach(range -> asked.addAll(range.voters()));
+    asked.addAll(accusers);
+    accusers.clear();
     asked.remove(book.selfId());
     new Round(asked, returns, done).begin();
   }
@@ -130,7 +135,11 @@ final class MissingReplicas {
       someAreSilent |= reply == null;
       if (reply != null) {
         named.addAll(reply.led());
-        note(reply.seats());
+        Seats seats = reply.seats();
+        note(seats);
+        if (seats != null && !seats.groups().stream().allMatch(this::isHere)) {
+          accusers.add(peer);
+        }
       }
       if (unheard.remove(peer) && unheard.isEmpty()) {
         askTheDirectory();
