@@ -163,12 +163,14 @@ class OperationsTest {
               "/v1/workspaces/acme/limits/t",
               "{'limit':9,'period':'lifetime','per':'subject'}")
           .expect(200, "ok");
-      String hold = "{'workspace':'acme','key':'k','amounts':{'t':1}%s}";
-      http.post("/v1/reserve", hold.formatted(",'subject':'ann'")).expect(200, "allowed");
+      http.post("/v1/admin/split", "{'workspace':'acme','ways':4}").expect(200, "ok");
 
       http.post("/v1/testing/partition", "{'from':'servers'}").expect(200, "ok");
 
-      http.post("/v1/commit", hold.formatted("")).expect(200, "committed");
+      for (int key = 0; key < 9; key++) {
+        String charge = "{'workspace':'acme','key':'k%d','subject':'ann','amounts':{'t':1}}";
+        http.post("/v1/charge", charge.formatted(key)).expect(200, "allowed");
+      }
     }
   }
 

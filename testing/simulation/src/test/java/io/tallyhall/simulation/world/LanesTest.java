@@ -62,11 +62,14 @@ class LanesTest extends NodesWithLanes {
     lanes = 1;
     start(3);
     machine(2).kill();
-    world.runFor(5 * SECOND);
+    Runnable reconnect = cluster.isolate(machine(2));
     lanes = 3;
     machine(2).start();
+    // Its lanes then repeat their reports only after seconds.
+    world.runFor(20 * SECOND);
+    reconnect.run();
 
-    for (int look = 0; look < 2_000 && !machine(2).isReady(); look++) {
+    for (int look = 0; look < 4_000 && !machine(2).isReady(); look++) {
       String state = status().state();
       assertThat(state.equals("healthy") && !machine(2).isReady()).isFalse();
       world.runFor(5 * MILLI);
