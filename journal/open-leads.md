@@ -67,7 +67,6 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 A seed repeats its run only on the build that found it.
 
-- At 0.6.0, seed 910002607 stalled during clean restarts, since one lane had no agreed time while the others had.
 - [Earlier builds](seeds-of-0.6.md#the-hunt-on-the-last-builds) stalled in three more seeds. In 72046911, one of two running nodes would not believe a leap of the clocks, and the other had restarted. In 72049537, a range's voters had an empty disk, an old disk and bit rot, so it seems that nobody could send a snapshot. In 73004307, snapshots queued on a slow link. Seed 72013327 was never replayed.
 - Seeds 66167678, 66176730 and 66177621 were never traced, and in 66166864 a node was ready with no leader or no time. ([story](last-seeds.md))
 - Two seeds with lanes stalled beside a steady delay. ([story](lanes.md))
@@ -77,11 +76,8 @@ A seed repeats its run only on the build that found it.
 - Damaged records beside a dead node stop their whole range. ([story](bugs/damaged-records-beside-dead-node.md))
 - `status` may count too few unavailable ranges with relays, or beyond 64 idle ranges. Among 750 nodes, a third of its reads were stale. ([story](control-plane-under-load.md))
 - Reads of past usage delayed other workspaces by 2.1 s on a crowded machine. ([story](bugs/past-usage-reads-freeze-node.md))
-- With two nodes on one host and a third on another, the third once had no time after its clocks leapt, until they were mended.
-- With three of five nodes gone, the restarted survivors once decided calls but said that they were not ready, so a load balancer would drop both.
 - With one node of 0.6.0 and a cut between the two new ones, `status` once said `partly_unavailable`. No calls were tried.
 - A drain was once refused just after a restart and a pause.
-- An `adopt` to new addresses with one of four nodes dead left 16 of 28 ranges waiting for that node or a `vouch`.
 - A frozen node left up to 11 calls unanswered. ([story](frozen-nodes.md))
 - One stalled workspace's gateway records may fill a node's memory for them, and delay those of others.
 
