@@ -103,9 +103,7 @@ public final class ExportCommand extends RemoteCommand {
   }
 
   private List<String> workspaces(Api api) throws IOException {
-    if (onlyFile != null) {
-      return SetAside.read(onlyFile, exportedTime());
-    }
+    List<String> only = onlyFile == null ? null : SetAside.read(onlyFile, exportedTime());
     List<String> all = withDeleted(api);
     if (lacksPurged && !skipPurged && (requireFinal || !endedBetween.isEmpty())) {
       throw new IOException(
@@ -113,7 +111,7 @@ public final class ExportCommand extends RemoteCommand {
     } else if (lacksPurged) {
       err().println("purged workspaces are left out");
     }
-    return all;
+    return Objects.requireNonNullElse(only, all);
   }
 
   /** Only the ends of those periods are known, so any that ended later may have held --at. */

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
@@ -33,6 +36,16 @@ class ExportCommandTest {
       })
   void anExportOfAnotherTimeGoesOn(String options) throws IOException {
     assertThat(export(options)).contains("rows: 0").doesNotContain("purged");
+  }
+
+  @Test
+  void anExportOfThoseThatWereSetAsideFailsToo(@TempDir Path folder) throws IOException {
+    String window = "--ended-between 2027-01-03 2027-02-03";
+    Path rest = folder.resolve("rest.json");
+    export(window + " --skip-purged --set-aside " + rest);
+
+    assertThatThrownBy(() -> export(window + " --only " + rest))
+        .hasMessageContaining("--skip-purged");
   }
 
   private static String export(String options) throws IOException {

@@ -61,18 +61,15 @@ public final class ImageMerger {
   private final List<Behind> behind = new ArrayList<>();
   private final NavigableMap<Position, Long> imageTimes = new TreeMap<>();
   private final List<LostKeys> lostKeys;
+  private final FormatEvidence evidence;
   private long forgottenThroughMs;
   private long restoredAtMs;
   private @Nullable PlanHistory plans;
   private @Nullable Bounds current;
 
-  /** By the last image of a range that had been used, which shows the old cluster's format. */
-  private int format = Formats.NEWEST;
-
-  private final List<LoggedChange.OfFormat> formatLines = new ArrayList<>();
-
   public ImageMerger(MergeInput input) {
     this.input = input;
+    evidence = new FormatEvidence(input.changes(), report);
     lostKeys = new ArrayList<>(input.lostKeys());
     forgottenThroughMs = input.forgottenThroughMs();
     for (LoggedChange change : input.changes()) {
@@ -82,8 +79,7 @@ public final class ImageMerger {
         case LoggedChange.OfOverride line -> changesOf(line.request().workspace()).add(line);
         case TakeBackLine line -> changesOf(line.request().workspace()).add(line);
         case WorkspaceLine line -> changesOf(line.request().workspace()).add(line);
-        case LoggedChange.OfFormat line -> formatLines.add(line);
-        case LoggedChange.Revocation _, PlanLine _ -> {}
+        case LoggedChange.OfFormat _, LoggedChange.Revocation _, PlanLine _ -> {}
       }
     }
     for (Set<String> names : List.of(changes.keySet(), input.work().workspaces())) {
@@ -104,7 +100,7 @@ public final class ImageMerger {
                 RestoreItem.OfRecord.of(position, endedAtMs, new ByteReader(payload, 0, length)));
     Ledger image = LedgerImage.restore(bounds, sink, NO_CALENDAR, pieces.iterator());
     imageTimes.put(used.first(), image.timeMs());
-    noteFormatOf(image);
+    evidence.note(image);
     boolean wasAbsorbed = noteMergesAtHome(image, used);
     if (!bounds.equals(used) || wasAbsorbed) {
       behind.add(new Behind(used, image.timeMs(), image.timeMs() != 0 || used.equals(current)));
@@ -147,8 +143,8 @@ public final class ImageMerger {
   /** Before any other image: that of the range which has the plans, unless it is lost. */
   public void addPlans(Bounds bounds, List<byte[]> pieces) {
     Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
-    noteFormatOf(image);
-    plans = new PlanHistory(image.plans(), image.timeMs(), formats(), input, report);
+    evidence.note(image);
+    plans = new PlanHistory(image.plans(), image.timeMs(), evidence.formats(), input, report);
   }
 
   /** Before the image of those positions is added: it may lack the usage of keys since then. */
@@ -166,6 +162,9 @@ public final class ImageMerger {
     imageTimes.put(bounds.first(), 0L);
     behind.add(new Behind(bounds, 0, false));
     noteKeysCountedEarlier(bounds, 0);
+    if (!named.subMap(bounds.first(), true, bounds.last(), true).isEmpty()) {
+      evidence.noteLostHome();
+    }
     return finishUpTo(bounds);
   }
 
@@ -192,16 +191,6 @@ public final class ImageMerger {
       }
     }
     return holders.stream().anyMatch(this::isCountedAtHome);
-  }
-
-  private Formats formats() {
-    return new Formats(format, formatLines);
-  }
-
-  private void noteFormatOf(Ledger image) {
-    if (image.timeMs() != 0) {
-      format = image.usesFormat7() ? 7 : image.usesFormat6() ? 6 : 5;
-    }
   }
 
   private boolean isCountedAtHome(Account holder) {
@@ -310,7 +299,8 @@ public final class ImageMerger {
       names.forEach(this::workspace);
     }
     List<RestoreItem> items = new ArrayList<>();
-    plans = plans == null ? new PlanHistory(new Plans(), 0, formats(), input, report) : plans;
+    plans =
+        plans == null ? new PlanHistory(new Plans(), 0, evidence.formats(), input, report) : plans;
     if (used.contains(PlanChange.POSITION)) {
       items.addAll(plans.items());
     }
@@ -345,6 +335,6 @@ public final class ImageMerger {
         name,
         _ ->
             new WorkspaceMerger(
-                name, input, changes.getOrDefault(name, List.of()), report, formats()));
+                name, input, changes.getOrDefault(name, List.of()), report, evidence.formats()));
   }
 }

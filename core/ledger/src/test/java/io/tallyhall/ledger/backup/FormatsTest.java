@@ -67,20 +67,64 @@ class FormatsTest {
     assertThat(report.undetermined()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1500, 1200", "4500, 700"})
+  void soDoesEachCallOfALostRangeWhenTheOthersWereUpgraded(long sinceMs, long limit) {
+    assertThat(lostLimitAfter(6, List.of(new LoggedChange.OfFormat(7, sinceMs)))).isEqualTo(limit);
+    assertThat(report.undetermined()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 1", "7, 0"})
+  void aLostRangeNeedsAFormatLineIfAnotherShowsAnUpgrade(int firstFormat, int named) {
+    assertThat(lostLimitAfter(firstFormat, List.of())).isEqualTo(1_200);
+    assertThat(report.undetermined())
+        .hasSize(named)
+        .allMatch(it -> it.missing().startsWith("a format line"));
+  }
+
+  private long lostLimitAfter(int firstFormat, List<LoggedChange> formats) {
+    Position other = Position.home("other");
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    image.beginEntry(firstFormat, 1_000);
+    var put = new Request.PutLimit("other", "t", DAILY, 1, null, 0);
+    image.apply(new Command.Change(other, put, new Period(0, 86_400_000), false));
+    image.beginEntry(7, 5_000);
+    List<byte[]> pieces = new ArrayList<>();
+    image.freeze().encode(pieces::add);
+
+    List<LoggedChange> log = grantAndCut(100, formats);
+    log.add(new ChangeLine("first", put(1_000), 1_000, 1, null));
+    ImageMerger merger = mergerOf(log);
+    merger.addPlans(Bounds.ALL, pieces);
+    List<RestoreItem> items = merger.addLost(Bounds.ofWorkspace(HOME));
+    merger.add(Bounds.ALL, pieces, Bounds.ofWorkspace(other));
+    return accountIn(items).peek(0, 5_000).pool().cap();
+  }
+
   private long limitAfter(long cutTo, List<LoggedChange> formats) {
     Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     image.beginEntry(6, 1_000);
     image.apply(new Command.Change(HOME, put(1_000), new Period(0, 86_400_000), false));
+    return merge(image, grantAndCut(cutTo, formats)).peek(0, 5_000).pool().cap();
+  }
 
+  private static List<LoggedChange> grantAndCut(long cutTo, List<LoggedChange> formats) {
     List<LoggedChange> log = new ArrayList<>(formats);
     log.add(new ChangeLine("grant", new Request.Grant("w", "t", "top-up", 500), 2_000, 0, 0L));
     log.add(new ChangeLine("cut", put(cutTo), 4_000, 3, null));
-    return merge(image, log).peek(0, 5_000).pool().cap();
+    return log;
   }
 
   private Account merge(Ledger image, List<LoggedChange> log) {
     List<byte[]> pieces = new ArrayList<>();
     image.freeze().encode(pieces::add);
+    ImageMerger merger = mergerOf(log);
+    merger.addPlans(Bounds.ALL, pieces);
+    return accountIn(merger.add(Bounds.ALL, pieces, Bounds.ALL));
+  }
+
+  private ImageMerger mergerOf(List<LoggedChange> log) {
     var work =
         new WorkLog(
             List.of(new WorkLine("", "w", "k", Amounts.of("t", 700), 3_000, Op.CHARGE)),
@@ -97,14 +141,17 @@ class FormatsTest {
                 0,
                 List.of(),
                 0));
-    merger.addPlans(Bounds.ALL, pieces);
+    report = merger.report();
+    return merger;
+  }
+
+  private static Account accountIn(List<RestoreItem> items) {
     var account =
         (RestoreItem.OfAccountPiece)
-            merger.add(Bounds.ALL, pieces, Bounds.ALL).stream()
+            items.stream()
                 .filter(RestoreItem.OfAccountPiece.class::isInstance)
                 .findFirst()
                 .orElseThrow();
-    report = merger.report();
     ByteReader in = new ByteReader(account.bytes());
     return AccountCodec.read(() -> in, 5_000);
   }
