@@ -13,7 +13,7 @@ class HotLeaderTest {
   private static final Position HOME = Position.home(BusyFleet.HOT);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 8, 12})
+  @ValueSource(ints = {1, 8, 12, 22})
   void aSmallDifferenceOrABriefOneMovesNothing(int seed) {
     BusyFleet fleet = new BusyFleet(12, seed).rampUp().run(10);
     TestNode leader = leader(fleet);

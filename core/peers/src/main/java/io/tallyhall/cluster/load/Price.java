@@ -22,6 +22,9 @@ final class Price {
 
   private static final double FULL_THREAD = 11_000;
 
+  /** Samples that differ by this factor do not show one price. */
+  private static final double STALL = 3;
+
   private static final int SAMPLES_TO_RISE = 8;
   private static final int SAMPLES_TO_FALL = 60;
 
@@ -70,10 +73,11 @@ final class Price {
     double median = latest[latest.length / 2];
     double usual = all[all.length / 2];
     double lasting = latest[latest.length / 4];
+    // A stall of a second fills most of the latest samples, and one noisy one would do the rest.
+    boolean stalled = latest[latest.length * 5 / 8] > STALL * lasting;
     if (!measured) {
       price = median;
-    } else if (lasting > STEP * price) {
-      // A brief stall may have tipped it over the step, and must not set its height too.
+    } else if (lasting > STEP * price && !stalled) {
       price = lasting;
     } else if (STEP * Math.max(median, usual) < price || usual > STEP * price) {
       price = Math.max(median, usual);

@@ -11,6 +11,7 @@ import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.simulation.world.ClusterTruth.Group;
 import io.tallyhall.simulation.world.ClusterTruth.Replica;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -154,17 +156,28 @@ public final class StatusCheck {
     }
     if (machine.isReady()) {
       members.put(machine, process.id());
-      List<ReplicaView> ranges =
-          machine.replicas().stream().filter(view -> view.group() != Groups.DIRECTORY).toList();
+      List<ReplicaView> ranges = rangesAmong(machine.replicas());
       if (!ranges.isEmpty() && ranges.stream().noneMatch(view -> hasLeader(view.group()))) {
         long stage = ranges.stream().mapToLong(ReplicaView::term).sum();
         note(new Trouble(Kind.READY_IN_VAIN, 0, process.id(), stage), 0, before);
-      } else if (process.nodes().stream().allMatch(lane -> lane.agreedMillis() == null)) {
+      } else if (lacksTheTime(machine, process)) {
         note(new Trouble(Kind.READY_IN_VAIN, 0, process.id(), -1), 0, before);
       }
     } else if (members.containsKey(machine)) {
       note(new Trouble(Kind.NODE_UNREADY, 0, members.get(machine), 0), 0, before);
     }
+  }
+
+  /** The time is of no use in a lane that has none of the node's ranges. */
+  private static boolean lacksTheTime(Machine machine, SimulatedProcess process) {
+    boolean hasRanges = !rangesAmong(machine.replicas()).isEmpty();
+    return IntStream.range(0, process.nodes().size())
+        .filter(lane -> !hasRanges || !rangesAmong(machine.replicasIn(lane).values()).isEmpty())
+        .allMatch(lane -> process.nodes().get(lane).agreedMillis() == null);
+  }
+
+  private static List<ReplicaView> rangesAmong(Collection<ReplicaView> replicas) {
+    return replicas.stream().filter(view -> view.group() != Groups.DIRECTORY).toList();
   }
 
   private void forgiveStrays(Machine machine, Map<Long, Long> since, Map<Long, Long> owed) {
