@@ -8,4 +8,4 @@
 
 **Fix.** It uses the agreed time whenever the node's clock shows another. Otherwise it keeps the machine's, so that a test cluster whose clocks have all been stepped still reaches a real receiver.
 
-**Test.** `WebhookTimeTest`.
+**Test.** `WebhookSenderTest`.

@@ -12,18 +12,14 @@ import io.tallyhall.server.security.Webhook;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,14 +35,6 @@ public final class WebhookSender {
       new TextForms.Names<>(Alert.Type.values());
   private static final long WARN_EVERY_NANOS = 60_000_000_000L;
 
-  /** Made with the first alert, so that a node without any starts no threads for them. */
-  private static final class Shared {
-    static final HttpClient CLIENT =
-        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  }
-
-  private final ScheduledThreadPoolExecutor thread =
-      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("webhook").daemon().factory());
   private final LongAdder taken = new LongAdder();
   private final LongAdder failed = new LongAdder();
   private final LongAdder dropped = new LongAdder();
@@ -54,7 +42,6 @@ public final class WebhookSender {
   private volatile Map<String, String> settings = Map.of();
 
   public WebhookSender(Metrics metrics) {
-    thread.setRemoveOnCancelPolicy(true);
     metrics.counter(
         "tallyhall_webhooks_delivered_total", "Alerts that the receiver took", taken::sum);
     metrics.counter(
@@ -89,9 +76,7 @@ public final class WebhookSender {
         if (now.containsKey(Webhook.SETTING)) {
           long nowMs = requireNonNullElse(overrulingMillis.get(), System.currentTimeMillis());
           var _ =
-              CompletableFuture.supplyAsync(
-                      () -> request(requireNonNull(Webhook.in(now)), alert, nowMs / 1_000), thread)
-                  .thenComposeAsync(WebhookSender.this::post, thread)
+              withinTheTimeout(() -> post(requireNonNull(Webhook.in(now)), alert, nowMs / 1000))
                   .handle(WebhookSender.this::count)
                   .thenAccept(isTaken -> decisionThread.execute(() -> done.accept(isTaken)));
         } else {
@@ -107,32 +92,39 @@ public final class WebhookSender {
     };
   }
 
-  /** The client's own timeout would not cover a body that never ends. */
-  private CompletableFuture<HttpResponse<Void>> post(HttpRequest request) {
-    var response = Shared.CLIENT.sendAsync(request, HttpResponse.BodyHandlers.discarding());
-    Future<?> timeout =
-        thread.schedule(
-            () -> response.cancel(true), AlertReceiver.TIMEOUT_MS, TimeUnit.MILLISECONDS);
-    return response.whenComplete((_, _) -> timeout.cancel(false));
+  /** A connection's own timeouts would not cover an answer that trickles in. */
+  private static CompletableFuture<Integer> withinTheTimeout(Supplier<Integer> post) {
+    var status = new CompletableFuture<Integer>();
+    Thread poster =
+        Thread.startVirtualThread(
+            () -> {
+              var _ = status.completeAsync(post, Runnable::run);
+            });
+    return status
+        .orTimeout(AlertReceiver.TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure instanceof TimeoutException) {
+                poster.interrupt();
+              }
+            });
   }
 
-  private boolean count(@Nullable HttpResponse<Void> response, @Nullable Throwable failure) {
-    if (response != null && response.statusCode() / 100 == 2) {
+  private boolean count(@Nullable Integer status, @Nullable Throwable failure) {
+    if (status != null && status / 100 == 2) {
       taken.increment();
       return true;
     }
     failed.increment();
     warn(
         "The webhook has not taken an alert, which will be resent: "
-            + (response == null
-                ? causeOf(requireNonNull(failure))
-                : "status " + response.statusCode()));
+            + (status == null ? causeOf(requireNonNull(failure)) : "status " + status));
     return false;
   }
 
   private static String causeOf(Throwable failure) {
     Throwable cause = requireNonNullElse(failure.getCause(), failure);
-    return cause instanceof CancellationException ? "no answer in time" : cause.toString();
+    return cause instanceof TimeoutException ? "no answer in time" : cause.toString();
   }
 
   private void warn(String message) {
@@ -142,17 +134,28 @@ public final class WebhookSender {
     }
   }
 
-  private static HttpRequest request(Webhook webhook, Alert alert, long epochSeconds) {
+  /** The JDK's newer client cannot call a host with an underscore. */
+  private static int post(Webhook webhook, Alert alert, long epochSeconds) {
     String id = "msg_" + alert.id();
     byte[] body = body(alert);
-    return HttpRequest.newBuilder(URI.create(webhook.url()))
-        .header("Content-Type", "application/json")
-        .header("User-Agent", "Tallyhall")
-        .header("webhook-id", id)
-        .header("webhook-timestamp", Long.toString(epochSeconds))
-        .header("webhook-signature", webhook.signature(id, epochSeconds, body))
-        .POST(HttpRequest.BodyPublishers.ofByteArray(body))
-        .build();
+    try {
+      var post = (HttpURLConnection) URI.create(webhook.url()).toURL().openConnection();
+      post.setInstanceFollowRedirects(false);
+      post.setDoOutput(true);
+      post.setRequestProperty("Content-Type", "application/json");
+      post.setRequestProperty("User-Agent", "Tallyhall");
+      post.setRequestProperty("webhook-id", id);
+      post.setRequestProperty("webhook-timestamp", Long.toString(epochSeconds));
+      post.setRequestProperty("webhook-signature", webhook.signature(id, epochSeconds, body));
+      post.getOutputStream().write(body);
+      int status = post.getResponseCode();
+      // Closing the answer frees the connection for the next post.
+      try (var _ = status < 400 ? post.getInputStream() : post.getErrorStream()) {
+        return status;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static byte[] body(Alert alert) {

@@ -76,14 +76,14 @@ public record Webhook(String url, String secret) {
     Rules.check(url.matches("https?://.*"), "url must begin with http:// or https://");
     URI uri;
     try {
-      uri = new URI(url).parseServerAuthority();
+      // Services in containers often have an underscore, which URI takes in no host.
+      uri = new URI(url.replace('_', 'x')).parseServerAuthority();
     } catch (URISyntaxException e) {
-      // The JDK's HTTP client cannot call such a host.
-      throw new InvalidRequestException(
-          url.matches("https?://[^/?#@]*_.*")
-              ? "the host in url cannot have an underscore; use its IP address, or give it an alias without one"
-              : "url is malformed: " + e.getReason());
+      throw new InvalidRequestException("url is malformed: " + e.getReason());
     }
+    Rules.check(
+        !url.matches("https://[^/?#@]*_.*"),
+        "with https, the host in url cannot have an underscore, since no certificate may name it");
     Rules.check(uri.getHost() != null, "url must have a host");
     Rules.check(uri.getUserInfo() == null, "url cannot have a user name or password");
     Rules.check(uri.getPort() <= 0xffff, "the port in url must be at most 65535");

@@ -23,9 +23,15 @@ class WebhookTest {
     assertThat(Webhook.in(Map.of(Webhook.SETTING, stored)).settingValue()).isEqualTo(stored);
   }
 
+  @Test
+  void aHostMayHaveAnUnderscore() {
+    assertThat(Webhook.withNewSecret("http://billing_api.invalid:80/alerts"))
+        .hasToString("billing_api.invalid:80");
+  }
+
   @ParameterizedTest
   @CsvSource({
-    "http://billing_api.invalid/alerts, underscore",
+    "https://billing_api.invalid/alerts, underscore",
     "http://ann:pw@shop.invalid/, user name",
     "ftp://shop.invalid/, http://",
     "http://shop.invalid/a b, spaces",

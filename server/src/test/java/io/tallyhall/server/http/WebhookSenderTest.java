@@ -1,0 +1,62 @@
+package io.tallyhall.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.tallyhall.api.Alert;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Position;
+import io.tallyhall.server.metrics.Metrics;
+import io.tallyhall.server.runtime.FolderDisk;
+import io.tallyhall.server.security.Webhook;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WebhookSenderTest {
+  private static final Alert ALERT =
+      new Alert(
+          Position.MIN,
+          Alert.Type.FINAL,
+          6,
+          "acme",
+          0,
+          new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 0));
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource({"204, true", "307, false", "401, false", "500, false"})
+  void aPostHasTheClustersTimeAndIsTakenOnlyWithA2xx(int status, boolean isTaken) throws Exception {
+    List<String> times = new CopyOnWriteArrayList<>();
+    HttpServer receiver = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    receiver.createContext(
+        "/",
+        call -> {
+          times.add(call.getRequestHeaders().getFirst("webhook-timestamp"));
+          call.getResponseHeaders().set("Location", "/elsewhere");
+          call.sendResponseHeaders(status, -1);
+          call.close();
+        });
+    receiver.start();
+    try (var disk = new FolderDisk(folder)) {
+      var sender = new WebhookSender(new Metrics(disk, 1));
+      String url = "http://127.0.0.1:" + receiver.getAddress().getPort() + "/alerts";
+      sender.update(Map.of(Webhook.SETTING, Webhook.withNewSecret(url).settingValue()));
+      var taken = new CompletableFuture<Boolean>();
+
+      sender.answeringOn(Runnable::run, () -> 1_234_000L).send(ALERT, taken::complete);
+
+      assertThat(taken.get()).isEqualTo(isTaken);
+      assertThat(times).containsExactly("1234");
+    } finally {
+      receiver.stop(0);
+    }
+  }
+}
