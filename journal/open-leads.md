@@ -89,40 +89,11 @@ A seed repeats its run only on the build that found it.
 
 ## Results that the manual only warns of
 
-Each may have a fix that nobody has tried.
+Each may have a fix that nobody has tried. The [other warnings](weaker-promises.md#the-manual-of-060) are limits with a reason.
 
-- Without `first_sent_at`, a key that is resent after the retention or a restore is charged again.
-- Without `if_version` or a ticket, a delayed PUT, DELETE, `drain` or `split` undoes a later one.
-- Without a request id, a gateway bills a proxy's retry again. With one that users can choose, a repeated id is free.
-- A proxy that resends can turn a charge that was made into `busy`.
-- Python and Node.js lose open work on a SIGTERM with no handler, and Node.js on `process.exit()`.
-- A client only logs a bill that has had no answer for an hour.
-- A scope never grows its hold, and drops it after an idle minute, so its work can pass a hard limit.
 - A caller's own key can collide with a scope's record key.
-- A credit's key is promised only until 1,000 later credits have ended, after which a resend may count again. Two tries did not show that.
-- A split workspace can miss a threshold's alert, and a node that is short of memory keeps only eight unsent alerts.
-- The feed keeps rows for a day, a limit keeps 40 periods, and labels beyond 256 combinations read `other`.
+- A split workspace can miss a threshold's alert if its limit is raised before the next count.
 - `export --at` omits limits that no longer reach that time, and `--require-final` omits deleted lifetime limits.
-- A restore forgets usage that is in no log, and its totals beside lost keys can be too low or too high.
-- A restore cannot see zone rules that changed after the backup, or the retention of a backup of 0.2.0.
-- Disks and backups are not encrypted, and a node without credentials obeys every local process.
-- A node that is cut off honours a revoked token for about 12 s.
-- If one machine reboots beside a dead one, their ranges wait although most replicas run.
-
-## Where the manual disagrees with itself
-
-- A hard limit caps usage, but records and overruns pass it as overage with no bound, and so does finished work on a sliding limit.
-- A hold is billed in the period that admitted it, but a late report bills the present one, even after `expired` or `committed`.
-- Finished work is never refused, but it can get `no_limit`, `too_old` or `conflict`.
-- No charge is refused for want of heap, but a new subject's or a new workspace's can be.
-- A key can be refunded while it is remembered, but not just before it is forgotten.
-- A `final` period's figures cannot change, but its `limit` falls when credit moves on or rolls over.
-- Usage reaches back 40 periods, but a subject's reaches back only one.
-- `denied` means that the amount does not fit, but a suspended workspace gets it too.
-- A request that waits in vain for budget should be `busy`, but is `unknown` if its claim has no verdict in 500 ms.
-- A purged workspace is forgotten wholly, but split ranges keep its name and its limits' names.
-- No setting can found a second cluster, but `--founders` does so on loopback or with `--testing`.
-- Logs hold no keys and only hashes are stored, but the keys of grants and of abandoned gateway calls are logged, and an open hold's is listed.
 
 ## Gaps in the tests
 

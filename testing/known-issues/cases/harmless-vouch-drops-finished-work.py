@@ -1,4 +1,4 @@
-"""Finished work "is never refused" (docs/concepts.md), and a bill that is sent again within 23 hours counts once
+"""A bill that is sent again within 23 hours counts once
 (docs/streams.md). After a power cut one machine stays dead, and the operator runs the advised `vouch` for two sound
 folders. Callers resend records that they first sent only after both nodes were running again, so that no lost disk can
 have held them. Each must be billed. With CONTROL=1 the third machine comes back instead.
