@@ -616,3 +616,27 @@ The other changed tests only gained cases or followed a signature. Each of the 5
 The simulation draws new random choices, so an old seed may no longer tell the same story.
 
 Those marked in bold have yet to be made strict.
+
+## The audits, made strict again
+
+These replace the verdicts above on the same checks. The model that made them also judged them. They found no fault of the product in 300 seeds, in a history check of 45 s on real nodes, or in one of the features.
+
+| Check | What it demands now | What shows that it sees the fault |
+|---|---|---|
+| The audit and the history check, after a cut | Grants come on top of the least that the size can have paid. That bounds reads, denials and shortfalls, and in the audit growth. Where 65 is right, only 65 passes. | `CutGrantAuditTest` has six doctored histories, and `test_check.py` has three. |
+| The history check's alerts | A period with no work needs its `final` alert too. | `test_alerts.py` has a doctored history. |
+| `StreamingCustomer`'s denials | They are judged by every top-up that was acknowledged, less what was taken back. | A doctored run that ignored top-ups failed at seed 29. |
+| `StreamingCustomer`'s overage and growth | No credit may be left beside the current bill's overage. Any released hold used to excuse credit beside an earlier bill's, and now only one that may have outlasted that whole bill does. A refused growth needs a reason. | No fault was planted. |
+| `AlertCustomer` | An ended period that had credit needed no threshold alerts. It now needs those that it reaches even with all the credit. | No fault was planted. |
+| `LineItemCheck` | `complete_through` may pass a hold's row only until a second after an answer has shown the hold's end, and never a late report's. | `HistoryTest` has both sides of that edge. |
+| `LeapingPairTest` | Stamps must be right 1 s after the cut ends, not 10 s, and over 100 charges must be allowed. | It counts the charges. |
+| `StatusCheck` | A ready node must have the time in a lane that has ranges. | No fault was planted. |
+| `AbsorptionTest` | A follower behind a merge must get the absorbed range's older files. | It catches the planted `snapshot-omits-absorbed-records`, which is back. |
+
+In an upgrade, the history check demands a grant only after a cut that came once the new format was in use, since 0.6.0 took grants with its cuts.
+The audit already judged `"grown": false`, and `CutGrantAuditTest` now has a doctored history for it.
+
+- `HotLeaderTest` failed in one seed of 40, for [a fault of the product](bugs/stall-raises-the-price.md). All 40 pass now.
+- The four tests of `SpreadTest` that take a seed each passed with seeds 1 to 40, and nothing was changed.
+- Seven simulated splits in ten are still taken back. We tried to split those again soon afterwards. A seed then had 2.2 merges into a home where it had 6.4, and 201 pending claims where it had 194, so we undid that. The second run also had twice the share of seeds with lanes.
+- `InitCommandTest.wipedNodesWaitUntilTheyAreToldToFoundACluster` demands that `init` names the silent seed, and the answer to a routine application could replace that reason. Commit a2f8367e fixed that before 0.6.0, with a case in `InitTest`. We have no log of the failed run, so this is only its likely cause.

@@ -79,7 +79,7 @@ The scrub first made recovery slower. On a disk with rot in every file it found 
 - A far follower that its leader had given up on could displace the leader's own snapshot with a late offer, every 3.15 s for ever. A follower's offer no longer displaces a leader's that is under way.
 - `HotLeaderTest` failed in one of its three seeds. Over 40 seeds it failed in 7 before the change and 6 after. We first blamed the test, after a control that had left the stall in by mistake.
   In truth a leader is overloaded for some seconds after a stall, and then gave its hot range to a follower that seemed 15% quicker. That much now counts as drift.
-  The other five seeds still move it. In the three that were traced, the follower's price was a quarter lower.
+  The other five seeds still moved it. In the three that were traced, the follower's price was a quarter lower. [None of the 40 does now](bugs/stall-raises-the-price.md).
 
 ## Results
 

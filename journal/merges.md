@@ -53,7 +53,7 @@ Two runs of 400 seeds made 7,356 merges and called off 446. Two seeds failed, ne
 - A node that lacked records handed a range over to fetch them, and took the lead back to merge it, for ever.
 
 Three planted bugs are caught by seeds 42, 74 and 106. Two others were missed by 150 seeds. One, `merge-trusts-a-lagging-neighbour`, is caught by `AbsorptionTest`, which we wrote for it.
-The other sends a follower that is behind a merge only the newer records. No test that we found shows a loss from it, so that guard is untested.
+The other sends a follower that is behind a merge only the newer records. `AbsorptionTest` catches it too, since we gave the absorbed range 5,000 keys. With 20 keys nothing was lost, probably because their file was merged into a newer one.
 
 ## On real processes
 

@@ -100,10 +100,9 @@ Each may have a fix that nobody has tried. The [other warnings](weaker-promises.
 - The Envoy settings have never run in Envoy, the image has never been built, and no pod has run.
 - The runs on 200 servers were made once each, before 0.6.0, and a day of their keys is extrapolated.
 - Nothing shows that a full disk gives up its expired keys on 0.6.0 or later. ([story](release-checks-of-0.6.md))
-- No test reaches the guard that sends an absorbed range's records to a follower that is behind a merge. ([story](merges.md))
-- `HotLeaderTest` runs three seeds that pass, where 5 of 40 fail. Other seeds for `SpreadTest` fail one time in seven. ([story](closed-files.md))
-- `RestoreDifferentialTest` lets a restore with whole logs name limits as undetermined, and `LineItemCheck` excuses a hold's row that comes behind `complete_through`. ([story](changed-tests.md))
-- Seven simulated splits in ten are taken back within 4 s, and `StatusCheck` misses a node whose only lane with the time has no ranges.
+- `BenchTest` failed twice on overloaded cores, and neither failure was traced.
+- `RestoreDifferentialTest` lets a restore with whole logs name limits as undetermined. ([story](changed-tests.md))
+- Seven simulated splits in ten are taken back within 4 s. ([story](changed-tests.md#the-audits-made-strict-again))
 - After a `vouch`, simulated callers resend a `too_old` key with a later date, so the simulation cannot see one that is refused wrongly.
 - `RestoredCustomersTest` skips the `limit` of closed, empty rows, and the periods between a denied first call and the first work. Nine of 5,000 fresh workspaces fail it. ([story](restore-replay.md#measured))
 - A restore's use of `PartyRefunds` has no test of its own.
