@@ -53,7 +53,7 @@ final class CustomerView {
         Decide.charge(customer.workspace, "back", Amounts.of(RandomCustomer.METER, 0))
             .by(RandomCustomer.SUBJECTS.getFirst()));
     String workspace = customer.workspace;
-    Map<String, Object> seen = new TreeMap<>();
+    Map<String, Object> seen = readBills(customer, fromMs, throughMs, List.of());
     seen.put("settings", cluster.ask(new ReadWorkspace(workspace, true)));
     seen.put("limits", cluster.ask(new Request.ListLimits(workspace)));
     for (Position next = Position.home(workspace);
@@ -78,19 +78,7 @@ final class CustomerView {
                       Long::sum));
     }
     seen.put("history", history);
-    for (String name : RandomCustomer.NAMES) {
-      seen.put("grants of " + name, cluster.ask(new Request.ListGrants(workspace, name)));
-    }
-    List<Long> instants =
-        Stream.iterate(
-                throughMs,
-                atMs -> atMs > Math.max(fromMs, Math.min(throughMs - 1, customer.loggedFromMs())),
-                atMs -> atMs - STRIDE_MS)
-            .toList();
-    addUsage("all", instants.stream().map(at -> new Request.ReadUsage(workspace, at, true)), seen);
-    for (Party subject : RandomCustomer.SUBJECTS) {
-      addUsage(subject, instants.stream().map(at -> new ReadSubject(workspace, subject, at)), seen);
-    }
+
     for (Decide bill : customer.bills) {
       Answer answer = cluster.ask(Decide.lookup(workspace, bill.key()));
       seen.put(
@@ -102,6 +90,37 @@ final class CustomerView {
     feedOf(workspace).stream()
         .filter(row -> !row.key().equals("back"))
         .forEach(row -> seen.put("row " + row.id(), row));
+    return seen;
+  }
+
+  /** Its usage and balances, except what the restore has named. */
+  Map<String, Object> readBills(
+      RandomCustomer customer, long fromMs, long throughMs, List<Undetermined> doubts) {
+    String workspace = customer.workspace;
+    Map<String, Object> seen = new TreeMap<>();
+    for (String name : RandomCustomer.NAMES) {
+      if (!RandomRestores.isNamed(doubts, name, throughMs, Answer.NEVER)) {
+        seen.put("grants of " + name, cluster.ask(new Request.ListGrants(workspace, name)));
+      }
+    }
+    List<Long> instants =
+        Stream.iterate(
+                throughMs,
+                atMs -> atMs > Math.max(fromMs, Math.min(throughMs - 1, customer.loggedFromMs())),
+                atMs -> atMs - STRIDE_MS)
+            .toList();
+    addUsage(
+        "all",
+        instants.stream().map(at -> new Request.ReadUsage(workspace, at, true)),
+        doubts,
+        seen);
+    for (Party subject : RandomCustomer.SUBJECTS) {
+      addUsage(
+          subject,
+          instants.stream().map(at -> new ReadSubject(workspace, subject, at)),
+          doubts,
+          seen);
+    }
     return seen;
   }
 
@@ -121,14 +140,22 @@ final class CustomerView {
           "take-back of " + grant.key(),
           cluster.ask(new Request.TakeBack(grant.workspace(), grant.name(), grant.key())));
     }
-    addUsage("the end", Stream.of(new Request.ReadUsage(customer.workspace, null, true)), seen);
+    addUsage(
+        "the end",
+        Stream.of(new Request.ReadUsage(customer.workspace, null, true)),
+        List.of(),
+        seen);
     return seen;
   }
 
-  private void addUsage(Object whose, Stream<Request> reads, Map<String, Object> seen) {
+  private void addUsage(
+      Object whose, Stream<Request> reads, List<Undetermined> doubts, Map<String, Object> seen) {
     for (Answer answer : cluster.ask(reads.toList())) {
       if (answer instanceof Answer.Usage usage) {
         for (LimitUsage it : usage.limits()) {
+          if (RandomRestores.isNamed(doubts, it.name(), it.periodStartMs(), it.periodEndMs())) {
+            continue;
+          }
           // A replaced limit's idle period keeps its size only if no call or read had opened it.
           boolean isBlank = it.closed() && it.used() + it.overage() == 0;
           seen.put(

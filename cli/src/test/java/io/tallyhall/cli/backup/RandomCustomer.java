@@ -9,6 +9,7 @@ import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
@@ -89,18 +90,29 @@ final class RandomCustomer {
 
   private final List<Long> dueMs = new ArrayList<>(List.of(0L));
   private boolean beganUnlogged;
+  private long pendingFromMs;
   private final MemoryAccess cluster;
   private final SplittableRandom random;
   private final List<Habit> habits;
   private final List<Held> holds = new ArrayList<>();
   private final List<Held> streams = new ArrayList<>();
+  private final boolean isBusy;
   private int keys;
 
-  RandomCustomer(String workspace, MemoryAccess cluster, SplittableRandom random) {
+  /**
+   * @param isBusy whether it has more habits, overlapping holds, and PUTs of only a size
+   */
+  RandomCustomer(String workspace, MemoryAccess cluster, SplittableRandom random, boolean isBusy) {
+    this.isBusy = isBusy;
     this.workspace = workspace;
     this.cluster = cluster;
     this.random = random;
-    habits = Stream.generate(() -> pick(Habit.values())).limit(1 + random.nextInt(4)).toList();
+    habits =
+        Stream.concat(
+                Stream.generate(() -> pick(Habit.values())).limit(1 + random.nextInt(4)),
+                Stream.of(Habit.CREDIT, Habit.HOLDS, Habit.PLANS, Habit.LIMITS)
+                    .filter(_ -> isBusy && random.nextBoolean()))
+            .toList();
   }
 
   private static Plan plan(String name, LimitSpec spec, long size, boolean itemise) {
@@ -136,7 +148,7 @@ final class RandomCustomer {
   }
 
   private void act() {
-    if (random.nextInt(5) < 2) {
+    if (random.nextInt(isBusy ? 8 : 5) < 2) {
       spend();
       return;
     }
@@ -187,8 +199,9 @@ final class RandomCustomer {
   }
 
   private void reserveInto(List<Held> open) {
+    Amounts size = tokens(isBusy ? pick(100L, 400L, 900L) : 100);
     Decide reserve =
-        attributed(Decide.reserve(workspace, newKey(), tokens(100), pick(3_000L, LONGEST_HOLD_MS)));
+        attributed(Decide.reserve(workspace, newKey(), size, pick(3_000L, LONGEST_HOLD_MS)));
     if (ask(reserve) instanceof Answer.Allowed allowed) {
       mayHaveRaced = true;
       open.add(new Held(reserve, allowed.decidedAtMs(), 0));
@@ -196,15 +209,20 @@ final class RandomCustomer {
   }
 
   private void holdOrSettle() {
-    if (holds.isEmpty()) {
+    if (holds.isEmpty() || (isBusy && random.nextBoolean())) {
       reserveInto(holds);
     } else {
-      settle(holds.removeFirst());
+      settle(holds.remove(isBusy ? random.nextInt(holds.size()) : 0));
     }
   }
 
   private void settle(Held hold) {
-    Decide commit = Decide.commit(workspace, hold.reserve.key(), tokens(pick(40L, 100L, 250L)));
+    long percent = pick(40L, 100L, 250L);
+    Decide commit =
+        Decide.commit(
+            workspace,
+            hold.reserve.key(),
+            tokens(hold.reserve.amounts().get(METER) * percent / 100));
     if (random.nextInt(4) > 0 && ask(commit) instanceof Answer.Committed committed) {
       logBill(commit, hold.reserve, hold.decidedAtMs, committed);
     } else {
@@ -216,8 +234,9 @@ final class RandomCustomer {
   private void stream() {
     if (streams.isEmpty()) {
       reserveInto(streams);
-      // A late report lacks its hold's time, which matters if the workspace changes in between.
-      if (EnumSet.of(Habit.STREAMS, Habit.REFUNDS).containsAll(habits)) {
+      // A late report lacks its hold's time, which matters if that or a later call changes the
+      // workspace.
+      if (!work.isEmpty() && EnumSet.of(Habit.STREAMS, Habit.REFUNDS).containsAll(habits)) {
         return;
       }
       streams.forEach(it -> log(Op.REPORT, it.reserve, tokens(0), it.decidedAtMs, Amounts.NONE));
@@ -244,7 +263,12 @@ final class RandomCustomer {
       }
       default -> {
         if (stream.reported == 0) {
-          log(Op.RELEASE, stream.reserve, tokens(100), stream.decidedAtMs, Amounts.NONE);
+          log(
+              Op.RELEASE,
+              stream.reserve,
+              stream.reserve.amounts(),
+              stream.decidedAtMs,
+              Amounts.NONE);
         }
       }
     }
@@ -276,12 +300,10 @@ final class RandomCustomer {
   }
 
   private void edit(WorkspaceEdit edit, @Nullable Long fromMs) {
-    long waitsUntilMs = requireNonNullElse(fromMs, 0L);
-    mayHaveRaced |=
-        fromMs != null
-            && dueMs.stream()
-                .anyMatch(ms -> Math.floorMod(ms - waitsUntilMs - 1, 60_000) < RACE_MS);
-    dueMs.add(waitsUntilMs);
+    if (fromMs != null) {
+      pendingFromMs = fromMs;
+      dueMs.add(fromMs);
+    }
     var put = new WorkspaceChange.Put(edit, fromMs);
     changeWorkspace(new WorkspaceChange(workspace, put, ChangeTerms.of(0)), edit.plan());
   }
@@ -304,6 +326,14 @@ final class RandomCustomer {
 
   private void changeLimit() {
     String name = pick(NAMES);
+    if (isBusy && random.nextInt(3) == 0) {
+      String main = NAMES.getFirst();
+      changeLimit(
+          main,
+          new Request.PutLimit(workspace, main, MINUTELY, pick(300L, 1_000L, 3_000L), null, 0)
+              .omitting(Omitted.where(_ -> true)));
+      return;
+    }
     LimitSpec hourly = LimitSpec.of(METER, PeriodKind.HOUR);
     LimitSpec spec =
         name.equals(NAMES.getFirst())
@@ -341,13 +371,7 @@ final class RandomCustomer {
   private void changeLimit(String name, Request.OnWorkspace change) {
     long sentAtMs = nowMs();
     if (ask(change) instanceof Answer.Limit limit) {
-      // It would have changed nothing after the default plan, and so have had the same answer.
-      mayHaveRaced |=
-          limit.version() == 1
-              && PLANS
-                  .getFirst()
-                  .limits()
-                  .contains(new PlanLimit(name, limit.spec(), limit.size()));
+
       long timeMs = nowMs();
       Optional<LimitUsage> row = usage().stream().filter(it -> it.name().equals(name)).findAny();
       changes.add(
@@ -420,9 +444,17 @@ final class RandomCustomer {
   private Answer ask(Request request) {
     Answer answer = cluster.ask(request);
     Object call = request instanceof Decide it ? List.of(it.op(), it.key(), it.amounts()) : request;
-    // Such a call may have brought the default plan, and has no line.
-    beganUnlogged |= work.isEmpty() && answer instanceof Answer.Denied;
-    mayHaveRaced |= beganUnlogged;
+    // Such a call may have brought the default plan. Behind a pending one, only a line can tell.
+    if (work.isEmpty()
+        && request instanceof Decide first
+        && answer instanceof Answer.Denied denied) {
+      if (isBusy || pendingFromMs > nowMs()) {
+        log(Op.RELEASE, first, tokens(0), denied.decidedAtMs(), Amounts.NONE);
+      } else {
+        beganUnlogged = true;
+        mayHaveRaced = true;
+      }
+    }
     note(place() + ": " + call + " -> " + answer);
     return answer;
   }

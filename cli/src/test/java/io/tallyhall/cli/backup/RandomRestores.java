@@ -1,5 +1,7 @@
 package io.tallyhall.cli.backup;
 
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
@@ -13,6 +15,16 @@ final class RandomRestores {
     int first = Integer.getInteger("restore.seed", 0);
     IntStream chosen = IntStream.range(first, first + Integer.getInteger("restore.seeds", 12));
     return first == 0 ? IntStream.concat(chosen, usual) : chosen;
+  }
+
+  static boolean isNamed(List<Undetermined> doubts, String name, long startMs, long endMs) {
+    return doubts.stream()
+        .anyMatch(
+            doubt ->
+                doubt.name().equals(name)
+                    && Instant.parse(doubt.periodStart()).toEpochMilli() < endMs
+                    && (doubt.periodEnd() == null
+                        || startMs < Instant.parse(doubt.periodEnd()).toEpochMilli()));
   }
 
   void count(String what) {

@@ -19,7 +19,6 @@ import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -202,7 +201,7 @@ class RestoreDifferentialTest {
       // A limit that was put as a period ended may have an empty row in it, or none.
       List<Long> either = before.getOrDefault(row, after.get(row));
       List<Long> empty = List.of(either.getFirst(), 0L, 0L, 0L);
-      if (isNamed(caller, row)) {
+      if (RandomRestores.isNamed(doubtsOf(caller).toList(), row.name, row.startMs, row.endMs)) {
         COMPARED.count("rows named");
         if (!after.getOrDefault(row, empty).equals(before.getOrDefault(row, empty))) {
           COMPARED.count("rows named and different");
@@ -307,16 +306,6 @@ class RestoreDifferentialTest {
               || (again instanceof Answer.Denied it && it.replayed());
       default -> false;
     };
-  }
-
-  private boolean isNamed(RandomCaller caller, Row row) {
-    return doubtsOf(caller)
-        .anyMatch(
-            doubt ->
-                doubt.name().equals(row.name)
-                    && Instant.parse(doubt.periodStart()).toEpochMilli() < row.endMs
-                    && (doubt.periodEnd() == null
-                        || row.startMs < Instant.parse(doubt.periodEnd()).toEpochMilli()));
   }
 
   /** Whether the order of its changes is in doubt, and so its limits and versions in the end. */

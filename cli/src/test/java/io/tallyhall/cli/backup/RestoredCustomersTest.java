@@ -8,6 +8,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RestoredCustomersTest {
   private static final int CUSTOMERS_A_SEED = 25;
   private static final int ROUNDS = 8;
+
+  /** From this seed on, the customers are busy, and four times as many. */
+  private static final int BUSY = 100_000;
+
   private static final long CLOCK_ERROR_MS = 50;
   private static final long MINUTE_MS = 60_000;
 
@@ -53,17 +58,19 @@ class RestoredCustomersTest {
     for (Plan plan : RandomCustomer.PLANS) {
       old.ask(PlanChange.put(plan, plan.equals(RandomCustomer.PLANS.getFirst()), 0));
     }
-    for (int i = 0; i < CUSTOMERS_A_SEED; i++) {
-      customers.add(new RandomCustomer("w" + seed + "-" + i, old, random.split()));
+    int count = CUSTOMERS_A_SEED * (seed >= BUSY ? 4 : 1);
+    int rounds = ROUNDS * (seed >= BUSY ? 2 : 1);
+    for (int i = 0; i < count; i++) {
+      customers.add(new RandomCustomer("w" + seed + "-" + i, old, random.split(), seed >= BUSY));
     }
-    run(old, random, customers.subList(0, CUSTOMERS_A_SEED / 2));
+    run(old, random, rounds, customers.subList(0, count / 2));
     customers
         .subList(0, 3)
         .forEach(it -> old.admin(new AdminRequest.Split(it.workspace, 3, null, 0)));
     MemoryDisk folder = new MemoryDisk(random.split());
     Backup.take(old, folder, new Backup.Options(8_000_000, false, 0), random, _ -> {});
     customers.forEach(customer -> customer.note("BACKUP"));
-    run(old, random, customers);
+    run(old, random, rounds, customers);
     customers.forEach(RandomCustomer::finish);
 
     List<String> sent =
@@ -71,6 +78,7 @@ class RestoredCustomersTest {
     MemoryAccess copy = new MemoryAccess(3, seed + 1, old.millis());
     CustomerView after = new CustomerView(copy);
     List<Undetermined> named = Restore.run(copy, folder, logs(), _ -> {}).undetermined();
+    Map<RandomCustomer, List<Undetermined>> inDoubt = new LinkedHashMap<>();
     for (RandomCustomer customer : List.copyOf(customers)) {
       List<Undetermined> doubts =
           named.stream().filter(it -> it.workspace().equals(customer.workspace)).toList();
@@ -78,12 +86,12 @@ class RestoredCustomersTest {
           doubts.isEmpty() ? "alike" : doubts.getFirst().missing().replaceAll("step \\d+", "it"));
       if (!doubts.isEmpty()) {
         customers.remove(customer);
+        customer.note("NAMED " + doubts);
+        inDoubt.put(customer, doubts);
         compare(customer, Map.of(), customer.mayHaveRaced ? Map.of() : Map.of("doubts", doubts));
       }
     }
-    assertThat(customers.size())
-        .as("the customers that are not named")
-        .isGreaterThan(CUSTOMERS_A_SEED / 2);
+    assertThat(customers.size()).as("the customers that are not named").isGreaterThan(count / 2);
 
     pass(RandomCustomer.LONGEST_HOLD_MS + MINUTE_MS, old, copy);
     for (RandomCustomer customer : customers) {
@@ -105,13 +113,22 @@ class RestoredCustomersTest {
       is.putAll(after.undo(customer));
       compare(customer, was, is);
     }
+    inDoubt.forEach(
+        (customer, doubts) -> {
+          awaitACalmMoment(customer, old, copy);
+          long nowMs = old.cluster.clock().wallMillis();
+          compare(
+              customer,
+              before.readBills(customer, startMs, nowMs, doubts),
+              after.readBills(customer, startMs, nowMs, doubts));
+        });
     assertThat(differences).withFailMessage(() -> String.join("\n", differences)).isEmpty();
   }
 
   private static void run(
-      MemoryAccess cluster, SplittableRandom random, List<RandomCustomer> some) {
-    for (int round = 0; round < ROUNDS; round++) {
-      pass(random.nextLong(1_000, 25_000), cluster);
+      MemoryAccess cluster, SplittableRandom random, int rounds, List<RandomCustomer> some) {
+    for (int round = 0; round < rounds; round++) {
+      pass(random.nextLong(1_000, 25_000L * ROUNDS / rounds), cluster);
       some.forEach(RandomCustomer::step);
     }
     pass(1_000, cluster);

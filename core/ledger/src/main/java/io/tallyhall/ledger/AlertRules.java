@@ -227,7 +227,7 @@ public final class AlertRules {
                   ended || !limit.live() ? before.cap() : 0);
       AlertWatch watch =
           before
-              .withCap(cap, home.roomVersion())
+              .withCap(cap, home.roomVersion(), usesFormat7)
               .lookingAt(ended ? Answer.NEVER : pool.period().endMs());
       Count count =
           home.isShared()
@@ -282,8 +282,10 @@ public final class AlertRules {
             ? before
             : tellThresholds(before, limit, row, version);
     if (count.sum().deniedIn() >= watch.denialsFrom()) {
-      raise(Alert.Type.FIRST_DENIAL, 0, watch.rearmings(), limit, row);
-      watch = watch.afterDenialIn(count.sum().deniedIn());
+      // An older limit's denials may have been numbered with its thresholds.
+      long earlier = limit.isOfFormat7() ? 0 : watch.rearmings();
+      raise(Alert.Type.FIRST_DENIAL, 0, earlier + watch.history().denialRearmings(), limit, row);
+      watch = watch.afterDenialIn(count.sum().deniedIn(), usesFormat7);
     }
     if (!row.closed() || (row.remaining() > 0 && hasCreditToHandOn(limit, count.budget()))) {
       return watch;

@@ -122,6 +122,9 @@ final class WorkspaceChanges {
       }
     }
     if (!transition.changesNothing()) {
+      if (transition.bringsTheDefault()) {
+        edit().define(transition.settings());
+      }
       transition.deletes().forEach(name -> editor().delete(name));
       transition.puts().forEach(put -> put(put, transition.continuedBy(put)));
       if (ledger.usesFormat7() && transition.settings().life().isForgotten()) {

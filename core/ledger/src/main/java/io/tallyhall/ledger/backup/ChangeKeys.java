@@ -55,7 +55,7 @@ final class ChangeKeys {
     if (past != null
         && change.throughMs() > forgottenThroughMs
         && backup.recordAt(positionOf(change)) == null) {
-      put(change, remembered.stream().filter(it -> it.id() == past.id()).findAny().orElse(past));
+      put(change, asRemembered(past, remembered));
     }
   }
 
@@ -106,6 +106,19 @@ final class ChangeKeys {
         made.add(past);
       }
     }
+  }
+
+  /** For one that needs no making. It may have changed nothing, and so be later than they are. */
+  void addUnlessKnown(WorkspaceLine line, Answer imaged, List<PastChange> remembered) {
+    Position key = PastChange.positionOf(line.request());
+    if (key != null && line.timeMs() > forgottenThroughMs && backup.recordAt(key) == null) {
+      var past = new PastChange(line.request().changeId(), imaged);
+      byKey.putIfAbsent(key, new Answered(line.timeMs(), asRemembered(past, remembered)));
+    }
+  }
+
+  private static PastChange asRemembered(PastChange past, List<PastChange> remembered) {
+    return remembered.stream().filter(it -> it.id() == past.id()).findAny().orElse(past);
   }
 
   /** A key that was forgotten and used again stands for its last use. */

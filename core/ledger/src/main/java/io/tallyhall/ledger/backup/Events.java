@@ -317,11 +317,12 @@ final class Events {
         Event.Kind kind = limit.size() < before.size() ? Event.Kind.CUTS : Event.Kind.RAISES;
         unlogged.add(
             new Event(
-                kind,
-                place,
-                limit.name(),
-                budgets.startMs(),
-                Event.unanswered(ledger -> ledger.put(limit.terms(), null))));
+                    kind,
+                    place,
+                    limit.name(),
+                    budgets.startMs(),
+                    Event.unanswered(ledger -> ledger.put(limit.terms(), null)))
+                .between(budgets.startMs(), budgets.imagedAtMs()));
       }
       switchesOf(limit)
           .filter(

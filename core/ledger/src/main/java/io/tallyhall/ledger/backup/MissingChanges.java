@@ -97,6 +97,13 @@ final class MissingChanges {
     missing.sort(Comparator.comparingLong(TimedChange::atMs));
   }
 
+  /** It believes the times even where versions have gaps, which lines that it lacks may fill. */
+  static MissingChanges byTheLogsClock(
+      List<ChangeLine> log, MergedBudgets budgets, ChangeKeys keys, Clocks clocks) {
+    return new MissingChanges(
+        log, budgets, keys, clocks, clocks.errorMs, new Doubts(), new MergeReport());
+  }
+
   static MissingChanges of(
       List<ChangeLine> log,
       MergedBudgets budgets,
@@ -104,9 +111,7 @@ final class MissingChanges {
       Clocks clocks,
       Doubts doubts,
       MergeReport report) {
-    var trial =
-        new MissingChanges(
-            log, budgets, keys, clocks, clocks.errorMs, new Doubts(), new MergeReport());
+    MissingChanges trial = byTheLogsClock(log, budgets, keys, clocks);
     long wrongMs = Math.max(clocks.errorMs, WRONG_CLOCK_MS);
     long errorMs = trial.clockIsWrong || trial.timesAreCrossed ? wrongMs : clocks.errorMs;
     return new MissingChanges(

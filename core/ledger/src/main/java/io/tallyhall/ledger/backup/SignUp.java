@@ -8,6 +8,7 @@ import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * What the logs say of the beginning of a workspace that had no limit in the backup. It got the
@@ -23,6 +24,9 @@ final class SignUp {
 
   /** Of the first logged work or release; {@link Answer#NEVER} if there is none. */
   final long firstCallMs;
+
+  /** Whether an answer since the backup has a version that only the default plan gives. */
+  final boolean isShownByAVersion;
 
   private final MissingChanges.Clocks clocks;
   private final List<WorkLine> calls;
@@ -42,6 +46,13 @@ final class SignUp {
             .filter(line -> line.isDated() && line.timeMs() >= sinceMs)
             .sorted(Comparator.comparingLong(ChangeLine::sentAtMs))
             .toList();
+    isShownByAVersion =
+        LongStream.concat(
+                changes.stream().mapToLong(ChangeLine::version),
+                LoggedChange.only(WorkspaceLine.class, log)
+                    .filter(line -> line.timeMs() >= sinceMs)
+                    .mapToLong(WorkspaceLine::version))
+            .anyMatch(version -> version >= WorkspaceSettings.VERSION_OF_THE_DEFAULT);
     firstOverrideMs =
         LoggedChange.only(LoggedChange.OfOverride.class, log)
             .mapToLong(LoggedChange.OfOverride::timeMs)
@@ -66,8 +77,7 @@ final class SignUp {
     if (changes.isEmpty()) {
       return Verdict.GOT_THE_PLAN;
     }
-    if (changes.stream()
-        .anyMatch(line -> line.version() >= WorkspaceSettings.FIRST_VERSION_AFTER_THE_DEFAULT)) {
+    if (isShownByAVersion) {
       return Verdict.GOT_THE_PLAN;
     } else if (changes.stream().anyMatch(line -> rulesOut(plan, line, rule))) {
       return Verdict.WENT_WITHOUT;
@@ -94,11 +104,9 @@ final class SignUp {
   }
 
   private static boolean rulesOut(Plan plan, ChangeLine line, ChangeRule rule) {
-    boolean isTooLow =
-        rule == ChangeRule.FORMAT_6
-            ? line.version() == 1 && plan.limit(line.name()) != null
-            : line.version() > 0;
-    return isTooLow && line.request() instanceof Request.PutLimit && !changesNothingOf(plan, line);
+    return rule == ChangeRule.FORMAT_6
+        ? line.version() == 1 && plan.limit(line.name()) != null && !changesNothingOf(plan, line)
+        : line.version() > 0;
   }
 
   /** The workspace may have given the plan's limit a calendar of its own. */

@@ -171,6 +171,7 @@ public final class WorkLog {
         switch (change) {
           case ChangeLine line -> line.request();
           case PlanLine line -> line.request();
+          case WorkspaceLine line -> line.request();
           case LoggedChange.OfOverride line -> line.request();
           default -> null;
         };

@@ -186,8 +186,34 @@ final class WorkspaceMerger {
     var clocks =
         new MissingChanges.Clocks(
             input.clockErrorMs(), imageMs, gaps.restoredAtMsAt(Position.home(name)), 0);
+    // In a salvage, a holder may have changes that home lacks. They must get their own times.
+    LimitSet home = budgets.homes().limits();
+    LimitSet newest = budgets.imagedLimits();
+    boolean startsAtHome =
+        !budgets.homes().isLost()
+            && home.settings().version() < newest.settings().version()
+            && new WorkspaceReplay(
+                    name,
+                    input,
+                    plans,
+                    budgets,
+                    home,
+                    new ChangeKeys(input.work(), 0),
+                    clocks,
+                    new Doubts(),
+                    changes)
+                .leadsTo(newest.settings(), toBill);
     var ofWorkspace =
-        new WorkspaceReplay(name, input, plans, budgets, keys, clocks, doubts, changes);
+        new WorkspaceReplay(
+            name,
+            input,
+            plans,
+            budgets,
+            startsAtHome ? home : newest,
+            keys,
+            clocks,
+            doubts,
+            changes);
     List<LoggedChange> expanded = ofWorkspace.expand(toBill, report);
     new ChangeReplay(budgets, keys, doubts, report, input.nowMs())
         .replay(expanded, ofWorkspace.clocks(), new ChangeDates(input, budgets, toBill, firstMs));

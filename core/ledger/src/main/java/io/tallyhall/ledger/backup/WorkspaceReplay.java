@@ -1,11 +1,15 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -16,7 +20,9 @@ import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -30,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * made. Besides the logged ones, those are the default plan, applies, and a change that waited.
  */
 final class WorkspaceReplay {
-  /** How long after its instant a change that waited may have reached every holder. */
+  /** How long after its instant a change that waited may have been made, before format 7. */
   private static final long DUE_SLACK_MS = 1_000;
 
   private record Occasion(
@@ -53,6 +59,8 @@ final class WorkspaceReplay {
   private final Doubts doubts;
   private final LimitHistory trial;
   private final List<ChangeLine> made = new ArrayList<>();
+  private final Map<ChangeLine, LimitSpec> predecessors = new HashMap<>();
+  private final List<SettingsHistory.Change> changesOfSettings = new ArrayList<>();
   private final Queue<PlanHistory.Span> applies;
   private final List<LoggedChange> log;
   private final FilledLines filled;
@@ -67,11 +75,13 @@ final class WorkspaceReplay {
   private long reachedMs;
   private @Nullable String lacking;
 
+  /** {@code start} is one image's limits, after which it makes the changes again. */
   WorkspaceReplay(
       String workspace,
       MergeInput input,
       PlanHistory plans,
       MergedBudgets budgets,
+      LimitSet start,
       ChangeKeys keys,
       MissingChanges.Clocks clocks,
       Doubts doubts,
@@ -86,30 +96,38 @@ final class WorkspaceReplay {
     filled =
         new FilledLines(log, budgets.imagedLimits(), clocks.imageMs(), budgets.formats(), doubts);
     this.log = filled.log();
-    trial = new LimitHistory(limitsToStartFrom(budgets, log));
+    trial = new LimitHistory(start);
     applies = new ArrayDeque<>(plans.applies());
   }
 
-  /** Home's, if it lacks a logged change that a holder has. That change must get its time. */
-  private static LimitSet limitsToStartFrom(MergedBudgets budgets, List<LoggedChange> log) {
-    LimitSet newest = budgets.imagedLimits();
-    long version = newest.settings().version();
-    boolean homeLacksIt =
-        !budgets.homes().isLost()
-            && budgets.homes().limits().settings().version() < version
-            && LoggedChange.only(WorkspaceLine.class, log).anyMatch(it -> it.version() == version);
-    return homeLacksIt ? budgets.homes().limits() : newest;
+  /** In place of {@link #expand}: whether the changes lead to those settings, and so date them. */
+  boolean leadsTo(WorkspaceSettings wanted, List<WorkLine> toBill) {
+    makeAll(toBill, new MergeReport());
+    return LoggedChange.only(WorkspaceLine.class, log)
+            .anyMatch(it -> it.version() == wanted.version())
+        || changesOfSettings.stream().anyMatch(it -> it.settings().equals(wanted));
   }
 
   /** The log, with those lines added. {@code toBill} is in order of time. */
   List<LoggedChange> expand(List<WorkLine> toBill, MergeReport report) {
+    makeAll(toBill, report);
+    changesOfSettings.forEach(budgets.settings()::add);
+    predecessors.forEach(budgets.events()::notePredecessor);
+    filled.addTo(budgets.events(), budgets.formats());
+    WorkspaceView imaged = budgets.imagedLimits().settings().view();
+    LoggedChange.only(WorkspaceLine.class, log)
+        .forEach(line -> keys.addUnlessKnown(line, imaged, budgets.homes().changes()));
+    return Stream.concat(filled.log().stream(), made.stream()).toList();
+  }
+
+  private void makeAll(List<WorkLine> toBill, MergeReport report) {
     Stream<WorkLine> releases =
         input.work().releasesOf(workspace).stream()
             .filter(line -> line.timeMs() >= clocks.imageMs());
     signUp = new SignUp(Stream.concat(toBill.stream(), releases).toList(), log, clocks);
     for (WorkspaceLine line : missingLines()) {
-      // A line that has the very next version came before any first call that it raced.
-      boolean isNext = line.version() == trial.latest().settings().version() + 1;
+      // A line that skips no version came before any first call that it raced.
+      boolean isNext = line.version() <= trial.latest().settings().version() + 1;
       makeUnaskedUntil(
           line.timeMs(), isNext ? line.sentAtMs() - 2 * clocks.errorMs() : line.timeMs());
       report.attempt(line.place(), () -> make(line));
@@ -126,8 +144,6 @@ final class WorkspaceReplay {
       // The PUTs after the last change of the workspace have met it too.
       limitsAt(input.timeMs());
     }
-    filled.addTo(budgets.events(), budgets.formats());
-    return Stream.concat(filled.log().stream(), made.stream()).toList();
   }
 
   /** After {@link #expand}. */
@@ -173,7 +189,7 @@ final class WorkspaceReplay {
     boolean followsAGap = line.version() > limitsAt(line.timeMs()).settings().version() + 1;
     if (followsAGap
         && (budgets.formats().at(line.timeMs()) < 7
-            || line.version() >= WorkspaceSettings.FIRST_VERSION_AFTER_THE_DEFAULT)) {
+            || line.version() >= WorkspaceSettings.VERSION_OF_THE_DEFAULT)) {
       // A first call that billed nothing may have brought it.
       giveDefaultAt(line.sentAtMs() - clocks.errorMs(), false);
     }
@@ -222,13 +238,23 @@ final class WorkspaceReplay {
         settle(signUp);
         signUp = null;
       } else if (nextMs == dueMs) {
-        make(
-            transitionAt(dueMs, rule -> Transition.ofDue(rule, limitsAt(dueMs), momentAt(dueMs))),
-            unasked("its pending change", dueMs, dueMs + DUE_SLACK_MS, true));
+        makePending(dueMs);
       } else {
         apply(applies.remove());
       }
     }
+  }
+
+  private void makePending(long dueMs) {
+    if (signUp != null
+        && signUp.isShownByAVersion
+        && requireNonNull(trial.latest().settings().scheduled()).plan() != null) {
+      giveDefaultAt(dueMs - 1, false);
+    }
+    long slackMs = budgets.formats().at(dueMs) < 7 ? DUE_SLACK_MS : 0;
+    make(
+        transitionAt(dueMs, rule -> Transition.ofDue(rule, limitsAt(dueMs), momentAt(dueMs))),
+        unasked("its pending change", dueMs, dueMs + slackMs, true));
   }
 
   private void apply(PlanHistory.Span apply) {
@@ -312,6 +338,9 @@ final class WorkspaceReplay {
       trial.define(change.before().settings().withScheduledRefused(refusal), reachedMs);
       return;
     }
+    if (change.bringsTheDefault()) {
+      trial.define(change.settings(), reachedMs);
+    }
     change
         .deletes()
         .forEach(name -> add(new Request.DeleteLimit(workspace, name, null, 0), occasion));
@@ -323,11 +352,11 @@ final class WorkspaceReplay {
               occasion);
       Limit continued = change.continuedBy(put);
       if (continued != null) {
-        budgets.events().notePredecessor(line, continued.spec());
+        predecessors.put(line, continued.spec());
       }
     }
     trial.define(change.settings(), reachedMs);
-    budgets.settings().add(timed(change, occasion));
+    changesOfSettings.add(timed(change, occasion));
   }
 
   private SettingsHistory.Change timed(Transition change, Occasion occasion) {
@@ -367,7 +396,7 @@ final class WorkspaceReplay {
   private LimitSet limitsAt(long timeMs) {
     if (ofLimits == null) {
       List<ChangeLine> lines = LoggedChange.only(ChangeLine.class, log).toList();
-      var sorted = MissingChanges.of(lines, budgets, keys, clocks, new Doubts(), new MergeReport());
+      var sorted = MissingChanges.byTheLogsClock(lines, budgets, keys, clocks);
       // One that repeats the line before it may undo what a change of the workspace did in between.
       Stream<TimedChange> repeats =
           sorted.present.stream()

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param cap the period's limit at the last look
  * @param roseIn the limit set's version when that last rose
  * @param denialsFrom a denial in this version of the limit set or a later one raises an alert
- * @param rearmings tells the alerts of one kind apart
+ * @param rearmings tells the alerts of one kind apart. From cluster format 7 it counts only those
+ *     of thresholds, since a restore knows of no denial.
  * @param history what changes of the limit have left to the period
  */
 public record AlertWatch(
@@ -40,21 +41,25 @@ public record AlertWatch(
    *     towards both the work and the {@code cap}.
    * @param handedOn whether a limit that replaced this one tells the period's thresholds
    * @param listAtEnd {@code alert_at} as it stood when the period ended; null until then
+   * @param denialRearmings how often a rise has followed a denial
    */
-  public record History(long takenOver, boolean handedOn, @Nullable List<Integer> listAtEnd) {
-    private static final History NONE = new History(0, false, null);
+  public record History(
+      long takenOver, boolean handedOn, @Nullable List<Integer> listAtEnd, long denialRearmings) {
+    private static final History NONE = new History(0, false, null, 0);
 
     private void write(ByteWriter out) {
       out.varint(takenOver)
           .bool(handedOn)
-          .optional(listAtEnd, (list, to) -> to.list(list, (percent, it) -> it.varint(percent)));
+          .optional(listAtEnd, (list, to) -> to.list(list, (percent, it) -> it.varint(percent)))
+          .varint(denialRearmings);
     }
 
     private static History read(ByteReader in) {
       return new History(
           in.varint(),
           in.bool(),
-          in.optional(list -> list.list(from -> from.upTo(LimitExtras.HIGHEST_PERCENT))));
+          in.optional(list -> list.list(from -> from.upTo(LimitExtras.HIGHEST_PERCENT))),
+          in.varint());
     }
   }
 
@@ -73,11 +78,12 @@ public record AlertWatch(
   }
 
   public AlertWatch keeping(List<Integer> listAtEnd) {
-    return with(new History(history.takenOver, history.handedOn, listAtEnd));
+    return with(
+        new History(history.takenOver, history.handedOn, listAtEnd, history.denialRearmings));
   }
 
   public AlertWatch handedOn() {
-    return with(new History(history.takenOver, true, history.listAtEnd));
+    return with(new History(history.takenOver, true, history.listAtEnd, history.denialRearmings));
   }
 
   /** Goes on from what was said of the same period under the limit that this one replaces. */
@@ -90,7 +96,11 @@ public record AlertWatch(
         old.roseIn,
         old.denialsFrom,
         Math.max(rearmings, old.rearmings),
-        new History(takenOver, false, null));
+        new History(
+            takenOver,
+            false,
+            null,
+            Math.max(history.denialRearmings, old.history.denialRearmings)));
   }
 
   private AlertWatch with(History other) {
@@ -104,20 +114,22 @@ public record AlertWatch(
   }
 
   /** With the period's limit as that version of the limit set has it. */
-  public AlertWatch withCap(long newCap, long version) {
+  public AlertWatch withCap(long newCap, long version, boolean usesFormat7) {
     if (newCap <= cap) {
       return new AlertWatch(
           budget, lookAtMs, toldPercent, newCap, roseIn, denialsFrom, rearmings, history);
     }
-    return new AlertWatch(
-        budget,
-        lookAtMs,
-        toldPercent,
-        newCap,
-        version,
-        Math.min(denialsFrom, version),
-        rearmings + (denialsFrom == DISARMED ? 1 : 0),
-        history);
+    var risen =
+        new AlertWatch(
+            budget,
+            lookAtMs,
+            toldPercent,
+            newCap,
+            version,
+            Math.min(denialsFrom, version),
+            rearmings,
+            history);
+    return denialsFrom == DISARMED ? risen.rearmedForDenials(usesFormat7) : risen;
   }
 
   public AlertWatch withToldPercent(int percent) {
@@ -133,10 +145,27 @@ public record AlertWatch(
   }
 
   /** A census may bring word of a denial only after the limit has risen again. */
-  public AlertWatch afterDenialIn(long version) {
+  public AlertWatch afterDenialIn(long version, boolean usesFormat7) {
     return version < roseIn
-        ? new AlertWatch(budget, lookAtMs, toldPercent, cap, roseIn, roseIn, rearmings + 1, history)
+        ? rearmedForDenials(usesFormat7)
         : new AlertWatch(budget, lookAtMs, toldPercent, cap, roseIn, DISARMED, rearmings, history);
+  }
+
+  private AlertWatch rearmedForDenials(boolean usesFormat7) {
+    int apart = usesFormat7 ? 1 : 0;
+    return new AlertWatch(
+        budget,
+        lookAtMs,
+        toldPercent,
+        cap,
+        roseIn,
+        roseIn,
+        rearmings + 1 - apart,
+        new History(
+            history.takenOver,
+            history.handedOn,
+            history.listAtEnd,
+            history.denialRearmings + apart));
   }
 
   void write(ByteWriter out) {

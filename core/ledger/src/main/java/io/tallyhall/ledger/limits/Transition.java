@@ -28,20 +28,7 @@ public record Transition(
       WorkspaceChange.Action action,
       @Nullable Plan plan,
       Moment now) {
-    Transition asked = asked(rule, before, action, plan, now);
-    long version = Math.max(asked.settings.version(), before.settings().leastVersionOfAPut());
-    return asked.changesNothing()
-        ? asked
-        : new Transition(
-            rule, before, asked.settings.withVersion(version), asked.puts, asked.deletes);
-  }
 
-  private static Transition asked(
-      ChangeRule rule,
-      LimitSet before,
-      WorkspaceChange.Action action,
-      @Nullable Plan plan,
-      Moment now) {
     WorkspaceSettings settings = before.settings();
     return switch (action) {
       case WorkspaceChange.Delete(boolean purge) ->
@@ -110,6 +97,11 @@ public record Transition(
         (next.isForgotten() ? WorkspaceSettings.NONE : settings).with(next),
         List.of(),
         List.of());
+  }
+
+  /** If so, its settings must come before its limits, whose versions they decide. */
+  public boolean bringsTheDefault() {
+    return settings.beganOnTheDefault() && !before.settings().beganOnTheDefault();
   }
 
   public boolean changesNothing() {

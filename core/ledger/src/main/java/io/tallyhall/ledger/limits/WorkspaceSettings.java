@@ -30,7 +30,7 @@ public record WorkspaceSettings(
     Lifecycle life,
     boolean beganOnTheDefault) {
   /** So far above 1 that a log which merely lacks some changes does not look the same. */
-  public static final long FIRST_VERSION_AFTER_THE_DEFAULT = 1_000_001;
+  public static final long VERSION_OF_THE_DEFAULT = 1_000_000;
 
   /** In the stored version. */
   private static final long BEGAN_ON_THE_DEFAULT = 1L << 62;
@@ -89,16 +89,18 @@ public record WorkspaceSettings(
         version, edit.after(own).onPlan(null), newPlan, scheduled, life, beganOnTheDefault);
   }
 
+  /** The change that brings the plan then takes the next version. */
   WorkspaceSettings begunOnTheDefault() {
-    return new WorkspaceSettings(version, own, plan, scheduled, life, true);
+    return new WorkspaceSettings(
+        Math.max(version, VERSION_OF_THE_DEFAULT - 1), own, plan, scheduled, life, true);
   }
 
   /**
    * The call that brought the default plan may be in no log, so a restore learns of it from the
-   * next PUT's answer.
+   * answer to the next PUT, even if that changes nothing.
    */
   public long leastVersionOfAPut() {
-    return beganOnTheDefault ? FIRST_VERSION_AFTER_THE_DEFAULT : 1;
+    return beganOnTheDefault ? VERSION_OF_THE_DEFAULT : 1;
   }
 
   /** Once a limit is put. */

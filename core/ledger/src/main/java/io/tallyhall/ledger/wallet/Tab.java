@@ -101,6 +101,17 @@ final class Tab {
     return refunded + sum(span -> span.paid);
   }
 
+  /**
+   * Unless it is current: what it has left of its own size and grants. A successor may have spent
+   * that, but is counted only now and then, so this period's limit must not depend on it.
+   */
+  long unspent() {
+    long ofSize = size.amount - size.rolled - sum(span -> span.parts.of(size));
+    long ofGrants = reach.only(it -> it.isLive() && !it.isSize() && !it.isCredit()).sum();
+    return Math.min(
+        headroom(), Math.clamp(ofSize, 0, Math.max(0, reach.of(size) - size.rolled)) + ofGrants);
+  }
+
   /** No period's limit passes the greatest amount, whatever its sources have. */
   long headroom() {
     return Rules.MAX_AMOUNT - taken();

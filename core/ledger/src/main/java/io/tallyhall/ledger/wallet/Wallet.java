@@ -193,7 +193,10 @@ public final class Wallet {
 
   public Reading reading(CounterKey period) {
     Tab tab = tab(period);
-    long room = books.room(tab).only(source -> tab.isCurrent() || !source.isCredit()).sum();
+    long room =
+        tab.isCurrent() || tab.debt() > 0
+            ? books.room(tab).only(source -> tab.isCurrent() || !source.isCredit()).sum()
+            : tab.unspent();
     return new Reading(
         tab.taken() + room,
         tab.refunded + tab.sum(Span::used),
