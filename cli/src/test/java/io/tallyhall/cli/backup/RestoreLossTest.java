@@ -225,8 +225,9 @@ class RestoreLossTest {
     assertThat(copy.ask(read)).isEqualTo(before);
   }
 
-  @Test
-  void aSalvageDatesAChangeOfPlanThatOnlyAHolderHas() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSalvageDatesAChangeOfPlanThatOnlyAHolderHas(boolean waits) throws IOException {
     var small = new PlanLimit(METER, LimitSpec.of(METER, PeriodKind.DAY), 10);
     source.ask(new Request.PutLimit("w", METER, small.spec(), 3_000, null, 0).replacing());
     var plan = (PlanView) source.ask(PlanChange.put(Plan.of("small", small), false, 0));
@@ -240,7 +241,8 @@ class RestoreLossTest {
     }
     source.pause(2_000);
     var edit = WorkspaceEdit.NONE.onPlan("small");
-    var change = new WorkspaceChange("w", new WorkspaceChange.Put(edit, null), ChangeTerms.of(0));
+    var put = new WorkspaceChange.Put(edit, waits ? rig.nowMs() + 1_000 : null);
+    var change = new WorkspaceChange("w", put, ChangeTerms.of(0));
     source.ask(change);
     long atMs = rig.nowMs();
     var line = new WorkspaceLine("plan", change, atMs, atMs, 1, plan.plan().version(), List.of());

@@ -56,6 +56,56 @@ class RestorePlansTest extends LoggedCluster {
   }
 
   @Test
+  void aGrantStaysBehindAPutThatOnlyRepeatedWhatAnAnchorHadLeft() throws IOException {
+    putPlan("pro", 1_000, false);
+    rig.backUp(false);
+    putWorkspace(EDIT.onPlan("pro"), null);
+    putWorkspace(anchored(), null);
+    changeCalmly(put(PeriodKind.MONTH, 1_000).omitting(Omitted.where(_ -> true)));
+    changeCalmly(grant("top-up", 300));
+
+    assertSame(restore(logs()));
+  }
+
+  @Test
+  void aPutThatChangesNothingStillShowsTheDefaultPlan() throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    spend(Op.CHARGE, 101);
+    changeCalmly(put(PeriodKind.MONTH, 100));
+
+    assertSame(restore(logs()));
+  }
+
+  @Test
+  void aLaterVersionShowsThatTheDefaultPlanCameBeforeAPendingOne() throws IOException {
+    putPlan("free", 100, true);
+    putPlan("pro", 1_000, false);
+    rig.backUp(false);
+    putWorkspace(EDIT.onPlan("pro"), rig.nowMs() + 4_000);
+    spend(Op.CHARGE, 101);
+    source.pause(2_000);
+    changeCalmly(put(PeriodKind.MONTH, 2_000));
+
+    assertSame(restore(logs()));
+  }
+
+  @Test
+  void aResendOfAChangeThatChangedNothingUndoesNoLaterOne() throws IOException {
+    putPlan("pro", 1_000, false);
+    putWorkspace(EDIT.onPlan("pro").suspending(true), null);
+    rig.backUp(false);
+    var suspend = new WorkspaceChange.Put(EDIT.suspending(true), null);
+    var again = new WorkspaceChange("acme", suspend, ChangeTerms.of(0)).withKey("unpaid");
+    change(again, 0);
+    putWorkspace(EDIT.suspending(false), null);
+    MemoryAccess copy = restore(logs());
+
+    assertThat(copy.ask(again)).isEqualTo(source.ask(again));
+    assertSame(copy);
+  }
+
+  @Test
   void aWorkspaceThatGotTheDefaultPlanSinceIsBilledUnderIt() throws IOException {
     putPlan("free", 100, true);
     rig.backUp(false);

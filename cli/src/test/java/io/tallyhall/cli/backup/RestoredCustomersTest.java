@@ -40,7 +40,8 @@ class RestoredCustomersTest {
   private final List<String> differences = new ArrayList<>();
 
   static IntStream seeds() {
-    return RandomRestores.seeds(IntStream.of(25, 26, 28, 45, 53, 1_019, 1_175));
+    return RandomRestores.seeds(
+        IntStream.of(15, 25, 26, 28, 39, 45, 53, 1_019, 1_175, 2_017, 2_066, 2_087));
   }
 
   @AfterAll
