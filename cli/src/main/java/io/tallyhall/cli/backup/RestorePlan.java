@@ -91,6 +91,8 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
                         position, stored.endedAtMs(), new ByteReader(stored.payload()));
                 if (work.mayNote(record)) {
                   records.add(record);
+                } else {
+                  work.passOver(record);
                 }
               });
           found.put(file.file(), records);

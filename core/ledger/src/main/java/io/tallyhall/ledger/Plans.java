@@ -135,12 +135,11 @@ public final class Plans implements LedgerPart<Plans> {
     return answer;
   }
 
-  /** A backup may have copied a range before an apply came to it, and the plans after its end. */
-  public void applyAgain() {
-    for (StoredPlan stored : List.copyOf(all())) {
-      if (stored.applied() != null) {
-        store(new StoredPlan(stored.plan(), stored.isDefault(), stored.applied(), ++lastNumber, 0));
-      }
+  /** For a restore that has made a logged apply in every workspace. */
+  public void finishApply(String name) {
+    StoredPlan stored = byName.get(name);
+    if (stored != null) {
+      finish(new PlanCommand.Applied(name, stored.run(), 0));
     }
   }
 

@@ -30,7 +30,9 @@ import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.WalletMark;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -54,6 +56,7 @@ public final class SoleLedger {
   private final Position home;
   private final String workspace;
   private final Calendar calendar;
+  private final Set<Long> passedDueMs = new TreeSet<>();
   private long keys;
 
   /**
@@ -82,6 +85,11 @@ public final class SoleLedger {
     return Math.min(account().wallets().dueAtMs(), olderCreditDueAtMs());
   }
 
+  /** The instants of {@link #dueAtMs} that have come. */
+  public Set<Long> passedDueMs() {
+    return passedDueMs;
+  }
+
   private long olderCreditDueAtMs() {
     CreditPools credits = account().credits();
     return account().hasCredit()
@@ -92,6 +100,9 @@ public final class SoleLedger {
   /** Applies all that comes due until then, each at its own instant. */
   public void advanceTo(long timeMs) {
     while (true) {
+      if (dueAtMs() <= ledger.timeMs()) {
+        passedDueMs.add(ledger.timeMs());
+      }
       settleCredit();
       advanceWallets();
       long lookMs = account().hasAlerts() ? AlertRules.nextLookMs(account()) : Answer.NEVER;

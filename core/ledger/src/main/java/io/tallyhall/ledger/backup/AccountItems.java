@@ -1,21 +1,29 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.api.Alert;
+import io.tallyhall.api.LimitUsage;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Alerts;
+import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.WholeAccount;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.List;
 
-/** Completes the account of a replay, and cuts it into the items that a restore loads. */
-record AccountItems(Account account, MergedBudgets budgets) {
+/**
+ * Completes the account of a replay, and cuts it into the items that a restore loads.
+ *
+ * @param wholeAfterMs see {@link MergedWindow#merged}
+ */
+record AccountItems(Account account, MergedBudgets budgets, long wholeAfterMs) {
   void addTo(List<RestoreItem> items, List<PastChange> replayedChanges) {
     for (MergedBudget budget : budgets.periods().all()) {
       if (account.kind(budget.limit).windowMs() > 0) {
         account.open(budget.limit, budget.period, budgets.startMs());
         WholeAccount.setWindow(
-            account, budget.limit, budget.period.middleMs(), budget.window.merged());
+            account, budget.limit, budget.period.middleMs(), budget.window.merged(wholeAfterMs));
       }
     }
     LimitSet defined = budgets.limitSet();
@@ -25,7 +33,23 @@ record AccountItems(Account account, MergedBudgets budgets) {
     account.remember(replayedChanges);
     Alerts alerts = account.alerts();
     account.setAlerts(
-        new Alerts(alerts.watches().stream().map(it -> it.lookingAt(0)).toList(), alerts.unsent()));
+        new Alerts(
+            alerts.watches().stream().map(it -> it.lookingAt(0)).toList(),
+            alerts.unsent().stream().filter(this::isStillOwed).toList()));
     items.addAll(RestoreItem.OfAccountPiece.cut(account));
+  }
+
+  /**
+   * An empty period loses its row with its limit. It is told as final only if its holds ended
+   * before that, which no log says.
+   */
+  private boolean isStillOwed(Alert alert) {
+    LimitUsage row = alert.usage();
+    Limit live = account.limitSet().live(row.name());
+    return alert.raisedAtMs() <= budgets.startMs()
+        || row.used() + row.overage() + row.refunded() > 0
+        || (live != null
+            && live.spec().soft() == row.soft()
+            && account.has(new Budget(live.id(), row.periodStartMs())));
   }
 }

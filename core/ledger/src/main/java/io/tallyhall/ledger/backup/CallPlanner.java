@@ -28,6 +28,7 @@ final class CallPlanner {
     long spare;
 
     Turn earliestEnd;
+    Turn latestEnd;
     boolean isBrief;
     boolean hasEnded;
 
@@ -38,6 +39,7 @@ final class CallPlanner {
       size = work.size();
       isBrief = is(Work.Kind.AT_ONCE);
       earliestEnd = Turn.ofWork(work.endsFromMs());
+      latestEnd = Turn.ofWork(work.endsByMs());
     }
 
     /** What it holds if any of its work is still to come. */
@@ -86,6 +88,9 @@ final class CallPlanner {
       if (budget.equals(event.predecessor)) {
         planner.holdAtMost(mostHeld, each.turn());
       } else {
+        if (event.kind == Event.Kind.RAISES) {
+          planner.repay(requireNonNull(event.reading));
+        }
         planner.meet(
             requireNonNull(event.reading),
             each.turn(),
@@ -101,7 +106,14 @@ final class CallPlanner {
 
   private void begin(Work work) {
     Rest rest = new Rest(work);
-    if (work.hasUnknownSize() && holds.areSmall()) {
+    Guess.OfHold own = schedule.guess.of(work);
+    if (own != null) {
+      rest.latestEnd = Turn.ofWork(own.endMs());
+      if (rest.is(Work.Kind.UNSIZED_HOLD)) {
+        rest.size = Math.min(work.size(), Math.max(own.size(), schedule.mustCover(work)));
+        rest.spare = work.size() == work.amount() ? Math.max(0, own.size() - work.size()) : 0;
+      }
+    } else if (work.hasUnknownSize() && holds.areSmall()) {
       rest.size = schedule.mustCover(work);
     } else if (rest.is(Work.Kind.IMAGED_HOLD)
         && holds.areSmall()
@@ -126,12 +138,19 @@ final class CallPlanner {
     }
   }
 
+  /** A raise that leaves more room than any hold explains has turned all overage into usage. */
+  private void repay(Event.Reading reading) {
+    long held = open.stream().mapToLong(rest -> rest.size).reduce(0, MergedBudget::sum);
+    if (reading.used() != null && reading.limit() - reading.used() > held) {
+      used = Math.max(used, Math.min(ended, reading.used()));
+    }
+  }
+
   private void meet(Event.Reading reading, Turn turn, long mostHeld) {
     for (Rest rest : open) {
       boolean isBrief =
           holds.areBrief() && rest.work.amount() == 0 && !rest.is(Work.Kind.OPEN_HOLD);
-      if (isBrief
-          || (Turn.ofWork(rest.work.endsByMs()).isBefore(turn) && !rest.is(Work.Kind.AT_ONCE))) {
+      if (isBrief || (rest.latestEnd.isBefore(turn) && !rest.is(Work.Kind.AT_ONCE))) {
         end(rest, turn);
       }
     }
@@ -242,7 +261,7 @@ final class CallPlanner {
         holds.areBrief()
             || rest.isBrief
             || (size < fitted && !rest.work.hasUnknownSize() && schedule.mustCover(rest.work) > 0);
-    Turn end = (isBrief ? rest.earliestEnd : Turn.ofWork(rest.work.endsByMs())).orEarlier(by);
+    Turn end = (isBrief ? rest.earliestEnd : rest.latestEnd).orEarlier(by);
     calls.add(new Call(budget, rest.work, fitted + doubtful, fitted, size, end));
     if (rest.hasEnded && rest.spare > 0) {
       // Later work may show that it held less. One unit then stays, to show where that matters.

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
@@ -51,18 +52,26 @@ final class ChangeKeys {
    * @param remembered by the account, with the very answers
    */
   void addUnlessKnown(TimedChange change, LimitSet limits, List<PastChange> remembered) {
-    PastChange past = answerTo(change, limits);
+    ChangeLine line = change.line();
+    PastChange past =
+        line.isGrant()
+            ? granted(change, requireNonNullElse(line.periodStartMs(), line.timeMs()))
+            : answerTo(change, limits);
     if (past != null
         && change.throughMs() > forgottenThroughMs
         && backup.recordAt(positionOf(change)) == null) {
-      put(change, asRemembered(past, remembered));
+      put(change, line.isGrant() ? past : asRemembered(past, remembered));
     }
   }
 
   /** The key may outlast its period. */
   void addGrant(TimedChange change, Period period) {
-    long amount = ((Request.Grant) change.line().request()).amount();
-    put(change, new PastChange(0, new Answer.Granted(amount, period.startMs(), true)));
+    put(change, granted(change, period.startMs()));
+  }
+
+  private static PastChange granted(TimedChange grant, long periodStartMs) {
+    long amount = ((Request.Grant) grant.line().request()).amount();
+    return new PastChange(0, new Answer.Granted(amount, periodStartMs, true));
   }
 
   /**

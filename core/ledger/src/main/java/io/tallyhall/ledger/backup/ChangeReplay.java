@@ -52,7 +52,8 @@ final class ChangeReplay {
     sorted.present.forEach(each -> history.noteImaged(each, budgets.homes().isSplit()));
     missing.forEach(
         each -> report.attempt(each.line().place(), () -> define(each, sorted.present)));
-    Stream.concat(sorted.superseded.stream(), sorted.present.stream())
+    Stream.of(sorted.superseded, sorted.present, sorted.oldGrants)
+        .flatMap(List::stream)
         .forEach(each -> keys.addUnlessKnown(each, history.latest(), budgets.homes().changes()));
     for (LoggedChange each : log) {
       if (each instanceof LoggedChange.KnownPeriod known) {

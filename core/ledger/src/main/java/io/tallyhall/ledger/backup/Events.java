@@ -191,21 +191,24 @@ final class Events {
   }
 
   /** Once all changes and work are in. */
-  void finish(List<LoggedChange> log, MergeInput input) {
+  void finish(List<LoggedChange> log, MergeInput input, long restoredAtMs) {
     if (!budgets.homes().isLost()) {
       addChangesThatHomeLacks();
       budgets.periods().all().stream()
           .filter(budgets::isCutDuringTheBackup)
           .forEach(it -> addCut(it, input.timeMs(), input.clockErrorMs()));
     }
+    // The image has the earlier ones, or an earlier restore has made or undone them.
+    long sinceMs =
+        Math.max(
+            budgets.startMs() - MissingChanges.WRONG_CLOCK_MS, restoredAtMs - input.clockErrorMs());
     for (LoggedChange each : log) {
-      if (each instanceof TakeBackLine line
-          && line.timeMs() + MissingChanges.WRONG_CLOCK_MS >= budgets.startMs()) {
+      if (each instanceof TakeBackLine line && line.timeMs() >= sinceMs) {
         addTakeBack(line, log, input.clockErrorMs());
       } else if (each instanceof WorkspaceLine line
           && line.request().action() instanceof WorkspaceChange.Delete
           && line.version() > budgets.homes().limits().settings().version()
-          && line.timeMs() + MissingChanges.WRONG_CLOCK_MS >= budgets.startMs()) {
+          && line.timeMs() >= sinceMs) {
         events.add(
             new Event(
                     Event.Kind.SWITCHES,

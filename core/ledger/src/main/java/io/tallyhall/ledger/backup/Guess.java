@@ -1,11 +1,17 @@
 package io.tallyhall.ledger.backup;
 
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** One way to fill in what no log says. The first is the likeliest, and the others are extremes. */
-record Guess(Changes changes, Holds holds, boolean isUpgraded) {
+/**
+ * One way to fill in what no log says. The first is the likeliest, and the others are extremes.
+ *
+ * @param each by identity, the holds that have a guess of their own
+ */
+record Guess(Changes changes, Holds holds, boolean isUpgraded, Map<Work, OfHold> each) {
   /** For a backup of an older format, whose cluster may have been upgraded just after it. */
-  static final Guess UPGRADED = new Guess(Changes.AS_LOGGED, Holds.BRIEF, true);
+  static final Guess UPGRADED = new Guess(Changes.AS_LOGGED, Holds.BRIEF, true, Map.of());
 
   static final List<Guess> ALL =
       List.of(
@@ -18,8 +24,17 @@ record Guess(Changes changes, Holds holds, boolean isUpgraded) {
           new Guess(Changes.LATE, Holds.LONG_AND_LARGE));
 
   private Guess(Changes changes, Holds holds) {
-    this(changes, holds, false);
+    this(changes, holds, false, Map.of());
   }
+
+  @Nullable OfHold of(Work work) {
+    return each.isEmpty() ? null : each.get(work);
+  }
+
+  /**
+   * @param size what it held, unless the backup or its line says
+   */
+  record OfHold(long endMs, long size) {}
 
   /** When each change was made, within the times that its line allows. */
   enum Changes {

@@ -2,6 +2,7 @@ package io.tallyhall.ledger.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.LostKeys;
 import java.util.List;
@@ -27,6 +28,15 @@ record KeyGaps(
   /** 0 where the image is lost, since nothing is left there of what that restore made or undid. */
   long restoredAtMsAt(Position position) {
     return imageTimeMsAt(position) == 0 ? 0 : restoredAtMs;
+  }
+
+  /** The latest time of a key of that workspace that may be counted and missing; 0 if none. */
+  long missingThroughMsOf(String workspace) {
+    Bounds whole = Bounds.ofWorkspace(Position.home(workspace));
+    return lost.stream()
+        .filter(it -> it.bounds().overlaps(whole))
+        .mapToLong(LostKeys::throughMs)
+        .reduce(forgottenThroughMs, Math::max);
   }
 
   /** The latest time of a key there that may be counted and missing; the least long if none. */

@@ -37,6 +37,14 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
         trials.add(tryOut(guess, events));
       }
     }
+    if (holdsMatter) {
+      new MixedGuesses(budgets, trials.getFirst().ledger.passedDueMs())
+          .walk(
+              guess -> {
+                trials.add(tryOut(guess, events));
+                return trials.getLast().faultsOn(_ -> true);
+              });
+    }
     Trial best =
         Collections.min(
             trials,
@@ -54,8 +62,14 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
                 "another key for " + event.place + ", since an earlier grant has that one");
           }
         });
-    best.contradictions.forEach(
-        it -> doubts.add(it.budget().limit, it.budget().period, it.missing()));
+    for (Trial.Contradiction each : best.contradictions) {
+      MergedBudget budget = each.budget();
+      doubts.add(budget.limit, budget.period, each.missing());
+      if (!best.ledger.balances(budget.name).isEmpty() || budgets.homes().hasCredit(budget.name)) {
+        // Credit carries the fault from an earlier period, and into later ones.
+        doubts.add(budget.name, budgets.startMs(), Doubts.FROM_THEN_ON, each.missing());
+      }
+    }
     trials.remove(best);
     if (!trials.isEmpty()) {
       budgets.limitSet().remembered().stream()

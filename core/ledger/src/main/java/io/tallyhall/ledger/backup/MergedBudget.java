@@ -167,10 +167,16 @@ final class MergedBudget {
     unbilled.sort(Comparator.comparingLong(Work::timeMs));
     used -= laterUsed;
     overage = Math.max(0, overage - laterOverage);
+    long surelyFitted =
+        unbilled.stream().mapToLong(Work::fitted).reduce(0, MergedBudget::sum) - sum(used, overage);
     for (Work line : unbilled.reversed()) {
       if (missing + undated > 0) {
         // An earlier line may be one that the images have.
-        Work part = line.part(missing + undated, line.timeMs() > startMs ? line.fitted() : 0);
+        Work part =
+            line.part(
+                missing + undated,
+                line.timeMs() > startMs ? line.fitted() : Math.max(0, surelyFitted));
+        surelyFitted -= part.fitted();
         long ofHolders = Math.max(0, part.amount() - missing);
         missing -= part.amount() - ofHolders;
         undated -= ofHolders;

@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -89,8 +90,9 @@ final class MergedSubjects {
   }
 
   /** Each is made again in order, which changes nothing if the backup has it. Returns how many. */
-  int replayOverrides(MergeInput input, KeyGaps gaps, MergeReport report) {
+  int replayOverrides(MergeInput input, KeyGaps gaps, Doubts doubts, MergeReport report) {
     int made = 0;
+    Map<List<Object>, LoggedChange.OfOverride> latest = new HashMap<>();
     var resends = new Resends();
     for (LoggedChange.OfOverride line : overrides) {
       SetOverride request = line.request();
@@ -105,6 +107,20 @@ final class MergedSubjects {
       Limit limit = limitMetBy(line, isMissing);
       boolean fits = limit != null && limit.spec().per() == request.party().level();
       if (limit != null && fits && (!limit.live() || isLiveSince(limit, line.timeMs()))) {
+        LoggedChange.OfOverride rival = latest.put(List.of(request.name(), request.party()), line);
+        if (rival != null
+            && line.timeMs() - rival.timeMs() <= 2 * input.clockErrorMs()
+            && !Objects.equals(request.size(), rival.request().size())) {
+          doubts.add(
+              request.name(),
+              rival.timeMs(),
+              Doubts.FROM_THEN_ON,
+              "the order of "
+                  + rival.place()
+                  + " and "
+                  + line.place()
+                  + ", two overrides that raced");
+        }
         SubjectRow row = rowOf(request.party(), limit);
         long startMs = budgets.periods().periodAround(limit.id(), line.timeMs()).startMs();
         SubjectReplay.Action override =
@@ -196,7 +212,7 @@ final class MergedSubjects {
 
   private static SubjectReplay.Bill doubtful(SubjectReplay.Bill bill, long amount) {
     return new SubjectReplay.Bill(
-        bill.source(), bill.budget(), bill.timeMs(), amount, 0, bill.endsByMs());
+        bill.source(), bill.budget(), bill.timeMs(), amount, 0, 0, bill.endsByMs());
   }
 
   /** Where keys were lost: for all the lines, billed before or not. */

@@ -49,10 +49,13 @@ final class MergedWindow {
     inBackup.add(new Work(endedAtMs, amount, false));
   }
 
-  Window merged() {
+  /**
+   * {@code wholeAfterMs} is the instant after which no work lacks its line, or has lost its key.
+   */
+  Window merged(long wholeAfterMs) {
     // In a salvage, a holder's image may be the later one.
     Window window = plus(last, inBackup.stream().filter(work -> work.timeMs > lastMs));
-    long counted = lacking.isEmpty() || firstMs == lastMs ? 0 : countedWithoutKeys();
+    long counted = lacking.isEmpty() || firstMs == lastMs ? 0 : countedWithoutKeys(wholeAfterMs);
     // A hold that began before the last image may have ended after it, so the others go first.
     for (Work work : lacking.stream().sorted(Comparator.comparing(Work::wasHeld)).toList()) {
       boolean mayBeCounted =
@@ -69,18 +72,20 @@ final class MergedWindow {
    * keys leave unexplained of the window's growth since the first image, or of the whole window if
    * the log reaches back so far.
    */
-  private long countedWithoutKeys() {
+  private long countedWithoutKeys(long wholeAfterMs) {
     long atFirst = first.totalAt(lastMs);
     long ofGrowth =
         last.totalAt(lastMs)
             - atFirst
             - mostCounted(
                 inBackup.stream().filter(work -> work.timeMs + LONGEST_CLAIM_MS > firstMs));
+    // Home counts work before its key ends, so the second test fails if calls were under way.
     boolean reachesBack =
-        atFirst
-            <= mostCounted(
-                Stream.concat(inBackup.stream(), lacking.stream())
-                    .filter(work -> work.timeMs <= firstMs));
+        (wholeAfterMs < lastMs && mostCounted(Stream.of(new Work(wholeAfterMs, 1, false))) == 0)
+            || atFirst
+                <= mostCounted(
+                    Stream.concat(inBackup.stream(), lacking.stream())
+                        .filter(work -> work.timeMs <= firstMs));
     return reachesBack
         ? Math.max(ofGrowth, last.totalAt(lastMs) - mostCounted(inBackup.stream()))
         : ofGrowth;

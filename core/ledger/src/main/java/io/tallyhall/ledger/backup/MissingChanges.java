@@ -48,6 +48,9 @@ final class MissingChanges {
   /** The PUTs and DELETEs that the image has, or that changed nothing. */
   final List<TimedChange> present = new ArrayList<>();
 
+  /** The grants from long before the image, which may have dropped their periods. */
+  final List<TimedChange> oldGrants = new ArrayList<>();
+
   /** Those from before the backup's own cluster was restored. */
   final List<TimedChange> superseded = new ArrayList<>();
 
@@ -223,6 +226,8 @@ final class MissingChanges {
         } else if (known.amount() != grant.amount()) {
           report.refuse(each.line().place(), "this key already granted " + known.amount());
         }
+      } else if (each.line().isGrant()) {
+        oldGrants.add(each);
       }
     }
     return grants;

@@ -14,9 +14,11 @@ import io.tallyhall.ledger.StoredPlan;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ final class PlanHistory {
   private final List<Plan> editions = new ArrayList<>();
   private final List<Span> defaults = new ArrayList<>();
   private final List<Span> applies = new ArrayList<>();
+  private final Set<Span> incomplete = new HashSet<>();
   private final List<RestoreItem> records = new ArrayList<>();
   private final WorkLog backup;
 
@@ -70,6 +73,9 @@ final class PlanHistory {
                   applied,
                   0,
                   stored.run() == 0 ? imageMs : input.timeMs()));
+          if (stored.run() == 0 && stored.skipped() > 0) {
+            incomplete.add(applies.getLast());
+          }
         }
       }
     }
@@ -86,7 +92,6 @@ final class PlanHistory {
             some.forEach(
                 line -> report.attempt(line.place(), () -> replay(line, missing, report))));
     applies.sort(Comparator.comparingLong(Span::throughMs));
-    last.applyAgain();
   }
 
   List<RestoreItem> items() {
@@ -110,6 +115,11 @@ final class PlanHistory {
   /** In the order in which they ended. */
   List<Span> applies() {
     return applies;
+  }
+
+  /** Whether that apply had skipped some workspaces, and no line says when it ended. */
+  boolean hasSkippedSome(Span apply) {
+    return incomplete.contains(apply);
   }
 
   /** Those that may have been the default at some time in between, oldest first. */
@@ -147,6 +157,9 @@ final class PlanHistory {
         backup
             .missingRecordOf(line.request(), view.with(List.of()), line.timeMs())
             .ifPresent(records::add);
+      }
+      if (line.request().action() == PlanChange.Verb.APPLY) {
+        last.finishApply(name);
       }
       noteDefault(line.sentAtMs(), line.timeMs());
       report.changes++;

@@ -30,10 +30,17 @@ final class SubjectReplay {
   /**
    * @param source its line, or else its hold
    * @param fitted the part of the {@code amount} that is known to be no overage
+   * @param covered the part of that which an open hold of the images had room for
    * @param endsByMs after {@code timeMs} if it had a hold
    */
   record Bill(
-      Object source, MergedBudget budget, long timeMs, long amount, long fitted, long endsByMs) {}
+      Object source,
+      MergedBudget budget,
+      long timeMs,
+      long amount,
+      long fitted,
+      long covered,
+      long endsByMs) {}
 
   /** Changes the row, given the limits that stand. */
   interface Action {
@@ -91,10 +98,22 @@ final class SubjectReplay {
           limit.spec().keepsWork()
               && (bill.endsByMs > bill.timeMs
                   || (holdsLast && hadHolds && !LimitKind.ofOneCounter(limit.spec()).isSoft()));
+      if (bill.covered > 0) {
+        // The row has forgotten that hold, so other work would take its room.
+        count(result, bill, bill.covered, bill.covered, timeMs, history.setAt(0));
+      }
       long atOnce = mayWait ? bill.fitted : bill.amount;
       steps.add(
           new Step(
-              timeMs, (_, limits) -> count(result, bill, atOnce, bill.fitted, timeMs, limits)));
+              timeMs,
+              (_, limits) ->
+                  count(
+                      result,
+                      bill,
+                      atOnce - bill.covered,
+                      bill.fitted - bill.covered,
+                      timeMs,
+                      limits)));
       if (atOnce < bill.amount) {
         // It must not take the room of later work that is known to have fitted.
         long lastMs =

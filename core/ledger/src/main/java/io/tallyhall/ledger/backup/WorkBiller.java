@@ -123,6 +123,7 @@ record WorkBiller(
         long imagedHold = commits == null ? 0 : limitSet.amountOn(limit, commits.cost());
         budget.bill(line, limitSet.amountOn(limit, asked), commits, imagedHold, held);
         long amount = limitSet.amountOn(limit, asked);
+        long fitted = budget.fitted(line, amount, Math.min(amount, imagedHold), held);
         subjects.bill(
             Details.partyOf(
                 work().detailsOf(line, hold == null ? reported.openHoldOf(line) : hold)),
@@ -131,7 +132,8 @@ record WorkBiller(
                 budget,
                 line.timeMs(),
                 amount,
-                budget.fitted(line, amount, Math.min(amount, imagedHold), held),
+                fitted,
+                Math.min(fitted, imagedHold),
                 line.timeMs() + (held ? Work.LONGEST_HOLD_MS : 0)));
       }
       Per level = limitSet.limit(limit).spec().per();
@@ -487,7 +489,7 @@ record WorkBiller(
         budget.noteLogged(line, timeMs, amount, held, !inDoubt && billedIn.contains(budget));
         subjects.noteLogged(
             Details.partyOf(work().detailsOf(line, hold)),
-            new SubjectReplay.Bill(line, budget, timeMs, amount, 0, timeMs),
+            new SubjectReplay.Bill(line, budget, timeMs, amount, 0, 0, timeMs),
             !inDoubt && billedIn.contains(budget));
       }
     }

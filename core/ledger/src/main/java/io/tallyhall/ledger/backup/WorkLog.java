@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -61,6 +62,9 @@ public final class WorkLog {
   private final List<String> problems = new ArrayList<>();
   private final Set<Position> wanted = new HashSet<>();
   private final Map<Position, RestoreItem.OfRecord> records = new HashMap<>();
+
+  /** By the hash of each workspace with a line, when the last work ended that has none. */
+  private final Map<Long, LongAccumulator> unloggedMs = new HashMap<>();
 
   /** The rests of scopes whose one line has the time of the call before. */
   private final Set<Position> undatedRests = new HashSet<>();
@@ -98,6 +102,10 @@ public final class WorkLog {
       byWorkspace.computeIfAbsent(line.workspace(), _ -> new ArrayList<>()).add(line);
     }
     byWorkspace.values().forEach(each -> each.sort(IN_TIME));
+    byWorkspace
+        .keySet()
+        .forEach(
+            it -> unloggedMs.put(Position.home(it).workspace(), new LongAccumulator(Math::max, 0)));
   }
 
   private void addRefund(WorkLine line) {
@@ -198,6 +206,22 @@ public final class WorkLog {
         || ((stored.record() instanceof KeyRecord.Addition
                 || stored.record() instanceof KeyRecord.Refund)
             && additions.containsKey(halfOf(position)));
+  }
+
+  /**
+   * In place of {@link #note}, where {@link #mayNote} is false. Several threads may call at once.
+   */
+  public void passOver(RestoreItem.OfRecord stored) {
+    LongAccumulator lastMs = unloggedMs.get(stored.position().workspace());
+    if (lastMs != null && stored.record().billed() != null) {
+      lastMs.accumulate(stored.endedAtMs());
+    }
+  }
+
+  /** The log has every key of the backup that billed that workspace after this instant. */
+  long wholeAfterMs(String workspace) {
+    LongAccumulator lastMs = unloggedMs.get(Position.home(workspace).workspace());
+    return lastMs == null ? Answer.NEVER : lastMs.get();
   }
 
   /**

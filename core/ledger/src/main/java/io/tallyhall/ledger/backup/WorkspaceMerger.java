@@ -124,7 +124,7 @@ final class WorkspaceMerger {
     WorkBiller biller = new WorkBiller(budgets, input, gaps, doubts, reported, subjects);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
     ChangeKeys changeKeys = replay(changes, plans, work, gaps);
-    report.changes += subjects.replayOverrides(input, gaps, report);
+    report.changes += subjects.replayOverrides(input, gaps, doubts, report);
     boolean unsure =
         unsureSinceMs < Long.MAX_VALUE || work.stream().anyMatch(it -> it.fate == Fate.IN_DOUBT);
     List<Billed> billed = new ArrayList<>();
@@ -147,8 +147,10 @@ final class WorkspaceMerger {
     }
     List<RestoreItem> items = new ArrayList<>();
     if (budgets.limitSet().version() > 0) {
-      report.attempt("the workspace " + name, () -> settle(billed, biller, changeKeys, items));
+      report.attempt(
+          "the workspace " + name, () -> settle(billed, biller, changeKeys, unsure, items));
       refunds.addRecordsTo(items);
+      doubts.report(name, budgets, report);
       plans.makingRoomFor(budgets.limitSet().settings()).ifPresent(items::add);
     }
     return items;
@@ -240,7 +242,11 @@ final class WorkspaceMerger {
 
   /** Makes the calls again, which gives each period's bill and each line's answer. */
   private void settle(
-      List<Billed> billed, WorkBiller biller, ChangeKeys changeKeys, List<RestoreItem> items) {
+      List<Billed> billed,
+      WorkBiller biller,
+      ChangeKeys changeKeys,
+      boolean unsure,
+      List<RestoreItem> items) {
     List<ImagedHold> open = keepHolds();
     Map<String, Long> endsMs = endsOfHolds(billed, biller);
     for (MergedBudget budget : budgets.periods().all()) {
@@ -255,7 +261,7 @@ final class WorkspaceMerger {
                       ? endsMs.getOrDefault(line.key(), Answer.NEVER)
                       : Answer.NEVER));
     }
-    budgets.events().finish(log, input);
+    budgets.events().finish(log, input, biller.gaps().restoredAtMsAt(Position.home(name)));
     Trial replay = new LedgerReplay(name, budgets, input.timeMs(), doubts).run(report);
     report.changes +=
         (int)
@@ -274,14 +280,18 @@ final class WorkspaceMerger {
     }
     open.forEach(each -> addHold(each, replay, biller));
     nameOverages(replay.ledger);
-    new AccountItems(replay.ledger.account(), budgets).addTo(items, changeKeys.made());
+    long wholeAfterMs =
+        unsure
+            ? Answer.NEVER
+            : Math.max(input.work().wholeAfterMs(name), biller.gaps().missingThroughMsOf(name));
+    new AccountItems(replay.ledger.account(), budgets, wholeAfterMs)
+        .addTo(items, changeKeys.made());
     items.addAll(keyItems);
     history.addItemsTo(items);
     subjects.addItemsTo(items, input.timeMs());
     items.addAll(changeKeys.records(budgets.limitSet().version()));
     doubtBoundaries();
     doubtChangesThatHomeLacks();
-    doubts.report(name, budgets, report);
     if (report.keepsBillsOf.test(name)) {
       report.bills.computeIfAbsent(name, _ -> new Bills()).note(budgets, replay.ledger);
     }
@@ -303,7 +313,7 @@ final class WorkspaceMerger {
         long covered = Math.min(amount, budgets.limitSet().amountOn(budget.limit, hold.cost()));
         subjects.bill(
             Details.partyOf(hold.details()),
-            new SubjectReplay.Bill(hold, budget, endMs, amount, covered, endMs));
+            new SubjectReplay.Bill(hold, budget, endMs, amount, covered, covered, endMs));
       }
     }
   }

@@ -258,14 +258,20 @@ final class WorkspaceReplay {
   }
 
   private void apply(PlanHistory.Span apply) {
-    if (!Transition.ofApplied(
-            budgets.formats().ruleAt(apply.throughMs()), trial.latest(), apply.plan())
-        .changesNothing()) {
+    // One that had ended by the image has skipped this workspace, or an earlier restore undid it.
+    long endedMs = apply.throughMs() + (plans.hasSkippedSome(apply) ? 0 : clocks.errorMs());
+    if (endedMs >= clocks.imageMs()
+        && !Transition.ofApplied(
+                budgets.formats().ruleAt(apply.throughMs()), trial.latest(), apply.plan())
+            .changesNothing()) {
       Transition change =
           transitionAt(
               apply.throughMs(),
               rule -> Transition.ofApplied(rule, limitsAt(apply.throughMs()), apply.plan()));
-      if (change.refusal() == null) {
+      if (change.refusal() == null && plans.hasSkippedSome(apply)) {
+        lacking =
+            "an apply_plan line for " + apply.place() + ", which may have skipped this workspace";
+      } else if (change.refusal() == null) {
         make(change, unasked(apply.place(), apply.fromMs(), apply.throughMs(), false));
       }
     }

@@ -1,0 +1,93 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.Rules;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
+
+/**
+ * Walks among the guesses that lie between the extremes, in which each hold has an end and a size
+ * of its own. It stays near those that fit the logs. Its steps are the same in every run.
+ */
+final class MixedGuesses {
+  private static final int STEPS_A_HOLD = 24;
+  private static final int MOST_STEPS = 256;
+
+  /** Over all the steps, so a workspace with many calls gets fewer. */
+  private static final int MOST_CALLS = 20_000;
+
+  private final SplittableRandom random = new SplittableRandom(0);
+  private final MergedBudgets budgets;
+  private final List<Held> holds = new ArrayList<>();
+
+  /** In order, the instants of all that an end may have come before or after. */
+  private final long[] instantsMs;
+
+  private final int steps;
+
+  private record Held(MergedBudget budget, Work work) {}
+
+  MixedGuesses(MergedBudgets budgets, Collection<Long> dueMs) {
+    this.budgets = budgets;
+    List<Long> instants = new ArrayList<>(dueMs);
+    budgets.events().all().forEach(event -> instants.add(event.atMs));
+    for (MergedBudget budget : budgets.periods().all()) {
+      for (Work work : budget.works()) {
+        instants.add(work.timeMs());
+        if (work.endsFromMs() < work.endsByMs()) {
+          holds.add(new Held(budget, work));
+        }
+      }
+    }
+    instantsMs = instants.stream().mapToLong(ms -> ms).sorted().distinct().toArray();
+    // Each event adds a span to a wallet, and so to the cost of a call.
+    long cost = (1L + instants.size()) * (1 + budgets.events().all().size() / 16);
+    steps = (int) Math.min(Math.min(MOST_STEPS, STEPS_A_HOLD * holds.size()), MOST_CALLS / cost);
+  }
+
+  /** {@code faults} tries a guess, and says how often it contradicts the logs. */
+  void walk(ToLongFunction<Guess> faults) {
+    Map<Work, Guess.OfHold> reached = new IdentityHashMap<>();
+    long fewest = Long.MAX_VALUE;
+    for (int step = 0; step < steps; step++) {
+      Map<Work, Guess.OfHold> next = new IdentityHashMap<>(reached);
+      int surely = random.nextInt(holds.size());
+      int odds = random.nextBoolean() ? 2 : holds.size();
+      for (int i = 0; i < holds.size(); i++) {
+        if (step == 0 || i == surely || random.nextInt(odds) == 0) {
+          next.put(holds.get(i).work, draw(holds.get(i)));
+        }
+      }
+      long found =
+          faults.applyAsLong(new Guess(Guess.Changes.AS_LOGGED, Guess.Holds.LONG, false, next));
+      if (found <= fewest) {
+        fewest = found;
+        reached = next;
+      }
+    }
+  }
+
+  private Guess.OfHold draw(Held hold) {
+    Work work = hold.work;
+    int first = Arrays.binarySearch(instantsMs, work.timeMs());
+    // Early ends are the likelier.
+    int passed = random.nextInt(1 + random.nextInt(instantsMs.length - first));
+    long endMs = Math.clamp(instantsMs[first + passed] + 1, work.endsFromMs(), work.endsByMs());
+    long size =
+        switch (random.nextInt(4)) {
+          case 0 -> random.nextLong(work.size() + 1);
+          case 1 -> work.size();
+          default ->
+              work.size()
+                  + 1
+                  + random.nextLong(
+                      budgets.limitSet().limit(hold.budget.limit).size() + work.size() + 1);
+        };
+    return new Guess.OfHold(endMs, Math.min(size, Rules.MAX_AMOUNT));
+  }
+}
