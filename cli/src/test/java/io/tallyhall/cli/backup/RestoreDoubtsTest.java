@@ -254,6 +254,26 @@ class RestoreDoubtsTest {
     assertThat(result.undetermined()).singleElement().asString().contains("an earlier grant");
   }
 
+  @Test
+  void aGrantsKeyCountsAgainOnceAThousandLaterOnesHaveEnded() throws IOException {
+    rig.source.ask(put("w", METER, PeriodKind.MINUTE, 10));
+    rig.backUp(false);
+    long firstMs = (rig.nowMs() / 60_000 + 1) * 60_000;
+    List<ChangeLine> log =
+        new ArrayList<>(List.of(grant(METER, firstMs), grant(METER, firstMs + 30 * HOUR_MS)));
+    for (int i = 1; i <= 1_100; i++) {
+      long startMs = firstMs + i * 60_000L;
+      log.add(
+          new ChangeLine(
+              "", new Request.Grant("w", METER, "other " + i, 1), startMs + 30_000, 0, startMs));
+    }
+
+    assertThat(
+            rig.restore(rig.newCluster(31 * HOUR_MS), billing(List.of()).withChanges(log))
+                .changes())
+        .isEqualTo(log.size());
+  }
+
   private static ChangeLine grant(String name, long periodStartMs) {
     return new ChangeLine(
         "", new Request.Grant("w", name, "top-up", 5), periodStartMs + 30_000, 0, periodStartMs);

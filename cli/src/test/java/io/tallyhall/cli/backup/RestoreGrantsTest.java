@@ -85,15 +85,22 @@ class RestoreGrantsTest extends LoggedCluster {
     assertThat(work).hasSize(50);
   }
 
-  @Test
-  void aKeyThatIsUsedAgainOnceItsPeriodIsGoneIsNamedUnlessItsAnswerIsLogged() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatIsUsedAgainOnceItsPeriodIsGoneIsNamedUnlessItsAnswerIsLogged(boolean isForgotten)
+      throws IOException {
     change(put(PeriodKind.MINUTE, 100));
     change(grant("top-up", 50));
+    // A wallet remembers the keys of its last thousand spent grants.
+    for (int i = 0; isForgotten && i < 1_100; i++) {
+      skipHours(i % 50 == 0 ? 1 : 0);
+      source.ask(grant("other " + i, 1));
+    }
     rig.backUp(false);
     spendInEachOfManyHours();
     change(grant("top-up", 50));
 
-    assertRestoresExactly(List.of(100L, 0L, 0L));
+    assertRestoresExactly(List.of(isForgotten ? 150L : 100L, 0L, 0L));
     logStartOfLastChange(null);
     assertUndetermined(billing(work).withChanges(changes), "may have been forgotten");
   }

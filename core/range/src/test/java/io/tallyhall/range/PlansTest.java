@@ -288,7 +288,7 @@ class PlansTest {
         .map(call -> decided(rig, call).status())
         .filteredOn(Status.ALLOWED::equals)
         .hasSize(10);
-    assertThat(view(rig)).extracting("plan", "version").containsExactly("free", 1L);
+    assertThat(view(rig)).extracting("plan", "version").containsExactly("free", 1_000_000L);
     rig.assertSound();
   }
 

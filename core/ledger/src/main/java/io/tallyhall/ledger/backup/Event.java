@@ -43,6 +43,9 @@ final class Event {
   long throughMs;
   @Nullable Reading reading;
 
+  /** The id of the limit that it puts. */
+  @Nullable Integer limit;
+
   /** The period whose usage it takes over. */
   @Nullable MergedBudget predecessor;
 

@@ -82,6 +82,7 @@ final class Events {
         add(kind, change, Event.unanswered(ledger -> ledger.put(put.terms(), predecessor)));
     // A gap has the size of the period before it.
     MergedBudget budget = budgets.periods().at(limit.id(), event.atMs);
+    event.limit = limit.id();
     event.reading = readingOf(change.line(), budget);
     Limit old = predecessor == null ? null : budgets.limitSet().find(put.name(), predecessor);
     if (old != null && budget.keepsWork()) {
@@ -227,6 +228,7 @@ final class Events {
             new Event(Event.Kind.RAISES, "the upgrade", Event.EVERY_NAME, timeMs, upgrade));
       }
     }
+    events.forEach(this::putBeforeItsWork);
     events.sort(Comparator.comparingLong(event -> event.atMs));
     Map<String, NavigableSet<Long>> workTimes = new HashMap<>();
     for (Event event : events) {
@@ -238,6 +240,22 @@ final class Events {
             requireNonNullElse(timesMs.lower(event.atMs), 0L) + 1,
             requireNonNullElse(timesMs.ceiling(event.atMs), Answer.NEVER));
       }
+    }
+  }
+
+  /** Its answer may have come a period after the first work that met its limit. */
+  private void putBeforeItsWork(Event put) {
+    MergedBudget first =
+        put.limit == null || put.kind != Event.Kind.SWITCHES
+            ? null
+            : budgets.periods().find(put.limit, put.fromMs);
+    if (first != null) {
+      Limit limit = budgets.limitSet().limit(first.limit);
+      first.works().stream()
+          .map(Work::timeMs)
+          .filter(ms -> ms >= put.fromMs && !limit.wasLiveAt(ms))
+          .findFirst()
+          .ifPresent(ms -> put.confinedTo(0, ms));
     }
   }
 

@@ -88,8 +88,14 @@ final class FilledLines {
     for (PlanLine line : lines) {
       PlanChange change =
           formats.at(line.timeMs()) < 7 ? line.request().withDefaults() : line.request();
-      Plans plans = line.timeMs() < imageMs ? before : since;
-      StoredPlan stored = plans.get(change.plan());
+      boolean isEarlier = line.timeMs() < imageMs && line.version() <= imaged.lastNumber();
+      Plans plans = isEarlier ? before : since;
+      // The log may lack the earlier lines, but the image has all of its own version.
+      StoredPlan left = imaged.get(change.plan());
+      StoredPlan stored =
+          isEarlier && left != null && left.plan().version() == line.version()
+              ? left
+              : plans.get(change.plan());
       if (stored != null && change.action() instanceof PlanChange.Put put) {
         change =
             new PlanChange(

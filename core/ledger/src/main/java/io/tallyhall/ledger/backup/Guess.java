@@ -13,6 +13,11 @@ record Guess(Changes changes, Holds holds, boolean isUpgraded, Map<Work, OfHold>
   /** For a backup of an older format, whose cluster may have been upgraded just after it. */
   static final Guess UPGRADED = new Guess(Changes.AS_LOGGED, Holds.BRIEF, true, Map.of());
 
+  /**
+   * For holds that are in no log, and that only a reading shows. Other guesses end them at once.
+   */
+  static final Guess UNLOGGED_LAST = new Guess(Changes.AS_LOGGED, Holds.LONG_IF_UNLOGGED);
+
   static final List<Guess> ALL =
       List.of(
           new Guess(Changes.AS_LOGGED, Holds.BRIEF),
@@ -49,10 +54,11 @@ record Guess(Changes changes, Holds holds, boolean isUpgraded, Map<Work, OfHold>
     LONG,
     BRIEF_AND_SMALL,
     LONG_AND_SMALL,
-    LONG_AND_LARGE;
+    LONG_AND_LARGE,
+    LONG_IF_UNLOGGED;
 
     boolean areBrief() {
-      return this == BRIEF || this == BRIEF_AND_SMALL;
+      return this == BRIEF || this == LONG_IF_UNLOGGED || this == BRIEF_AND_SMALL;
     }
 
     boolean areSmall() {

@@ -37,8 +37,11 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
         trials.add(tryOut(guess, events));
       }
     }
+    if (trials.getFirst().hasUnloggedHolds) {
+      trials.add(tryOut(Guess.UNLOGGED_LAST, events));
+    }
     if (holdsMatter) {
-      new MixedGuesses(budgets, trials.getFirst().ledger.passedDueMs())
+      new MixedGuesses(budgets, trials.getFirst().ledger.passedDueMs(), endMs)
           .walk(
               guess -> {
                 trials.add(tryOut(guess, events));

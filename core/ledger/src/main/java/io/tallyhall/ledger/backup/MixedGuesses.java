@@ -30,17 +30,21 @@ final class MixedGuesses {
 
   private final int steps;
 
-  private record Held(MergedBudget budget, Work work) {}
+  private record Held(MergedBudget budget, Work work, long endsFromMs) {}
 
-  MixedGuesses(MergedBudgets budgets, Collection<Long> dueMs) {
+  MixedGuesses(MergedBudgets budgets, Collection<Long> dueMs, long endMs) {
     this.budgets = budgets;
     List<Long> instants = new ArrayList<>(dueMs);
     budgets.events().all().forEach(event -> instants.add(event.atMs));
     for (MergedBudget budget : budgets.periods().all()) {
       for (Work work : budget.works()) {
         instants.add(work.timeMs());
-        if (work.endsFromMs() < work.endsByMs()) {
-          holds.add(new Held(budget, work));
+        long fromMs =
+            work.amount() == 0 && sharesWithAnEndedPeriod(budget, endMs)
+                ? work.timeMs()
+                : work.endsFromMs();
+        if (fromMs < work.endsByMs()) {
+          holds.add(new Held(budget, work, fromMs));
         }
       }
     }
@@ -48,6 +52,16 @@ final class MixedGuesses {
     // Each event adds a span to a wallet, and so to the cost of a call.
     long cost = (1L + instants.size()) * (1 + budgets.events().all().size() / 16);
     steps = (int) Math.min(Math.min(MOST_STEPS, STEPS_A_HOLD * holds.size()), MOST_CALLS / cost);
+  }
+
+  /** If so it matters whether a hold was released, which a log with readings need not say. */
+  private boolean sharesWithAnEndedPeriod(MergedBudget budget, long endMs) {
+    return budgets.events().all().stream()
+        .anyMatch(
+            it ->
+                budget.equals(it.predecessor)
+                    && it.reading != null
+                    && it.reading.budget().period.endMs() <= endMs);
   }
 
   /** {@code faults} tries a guess, and says how often it contradicts the logs. */
@@ -77,7 +91,7 @@ final class MixedGuesses {
     int first = Arrays.binarySearch(instantsMs, work.timeMs());
     // Early ends are the likelier.
     int passed = random.nextInt(1 + random.nextInt(instantsMs.length - first));
-    long endMs = Math.clamp(instantsMs[first + passed] + 1, work.endsFromMs(), work.endsByMs());
+    long endMs = Math.clamp(instantsMs[first + passed] + 1, hold.endsFromMs, work.endsByMs());
     long size =
         switch (random.nextInt(4)) {
           case 0 -> random.nextLong(work.size() + 1);

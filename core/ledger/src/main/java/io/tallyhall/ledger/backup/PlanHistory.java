@@ -11,6 +11,7 @@ import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.ledger.Plans;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.StoredPlan;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class PlanHistory {
   /** A plan that was the default, or was being applied, at some time between those instants. */
   record Span(String place, Plan plan, long fromMs, long throughMs) {}
+
+  private static final String EVERY_WORKSPACE = "*";
 
   private final Plans last = new Plans();
   private final List<Plan> editions = new ArrayList<>();
@@ -50,6 +54,21 @@ final class PlanHistory {
             .sorted(Comparator.comparingLong(PlanLine::timeMs))
             .toList();
     List<PlanLine> lines = FilledLines.ofPlans(logged, imaged, imageMs, formats);
+    if (!formats.areKnown()) {
+      var upgraded =
+          new Formats(
+              formats.at(imageMs), List.of(new LoggedChange.OfFormat(Formats.NEWEST, imageMs)));
+      FilledLines.ofPlans(logged, imaged, imageMs, upgraded).stream()
+          .filter(Predicate.not(Set.copyOf(lines)::contains))
+          .forEach(
+              line ->
+                  report.undetermined.add(
+                      new MergeReport.Undetermined(
+                          EVERY_WORKSPACE,
+                          "the plan " + line.request().plan(),
+                          new Period(line.timeMs(), Doubts.FROM_THEN_ON),
+                          Formats.LACKING)));
+    }
     backup = input.work();
     imaged.items().forEach(last::add);
     for (PlanLine line : lines) {

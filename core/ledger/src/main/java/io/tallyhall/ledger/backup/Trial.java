@@ -45,6 +45,8 @@ final class Trial {
   /** Whether credit came due, before which the order of calls may matter. */
   final boolean hasDueEvents;
 
+  boolean hasUnloggedHolds;
+
   private final Map<MergedBudget, Map<Object, Long>> fits = new HashMap<>();
   private final Map<MergedBudget, Long> lastLimits = new HashMap<>();
   private final Schedule schedule;
@@ -105,7 +107,7 @@ final class Trial {
   private void run(List<Schedule.Timed> events, Queue<Call> coming, Turn last) {
     for (Schedule.Timed each : events) {
       runUntil(each.turn(), coming);
-      make(each.event(), each.turn().timeMs());
+      make(each.event(), each.turn().timeMs(), last);
     }
     runUntil(last, coming);
     calls.endAllOf(endedHolds.keySet());
@@ -120,7 +122,7 @@ final class Trial {
     calls.admitWaiting();
   }
 
-  private void make(Event event, long timeMs) {
+  private void make(Event event, long timeMs, Turn last) {
     Event.Reading reading = event.reading;
     if (reading == null || !reading.budget().period.contains(timeMs)) {
       Optional.ofNullable(event.action.makeOn(ledger)).ifPresent(it -> answers.put(event, it));
@@ -144,8 +146,18 @@ final class Trial {
             : null;
     event.action.makeOn(ledger);
     ledger.advanceTo(timeMs);
+    boolean unloggedLast = schedule.guess.holds() == Guess.Holds.LONG_IF_UNLOGGED;
+    if (unloggedLast) {
+      calls.makeRoom(counted, () -> reading.budget().standingIn(ledger).limit() > reading.limit());
+    }
     check(event, reading, before.held(), unlogged < room);
-    if (hold != null) {
+    hasUnloggedHolds |= hold != null;
+    if (hold != null && unloggedLast) {
+      Work work = Work.ofHold(Work.Kind.RELEASED_HOLD, event, timeMs, 0, 0, unlogged);
+      calls.keep(
+          new Call(counted, work, 0, 0, unlogged, last.orEarlier(Turn.ofWork(work.endsByMs()))),
+          hold);
+    } else if (hold != null) {
       ledger.commit(hold, 0);
     }
   }

@@ -123,7 +123,8 @@ final class TrialCalls {
     }
   }
 
-  private void keep(Call call, Position key) {
+  /** For a hold that is in the ledger. */
+  void keep(Call call, Position key) {
     Open hold = new Open(call, key, numbers++);
     byEnd.add(hold);
     if (call.spare() > 0 && call.work().kind() != Work.Kind.OPEN_HOLD) {
@@ -178,7 +179,7 @@ final class TrialCalls {
   }
 
   /** The old cluster had the room, so holds that are in its way had ended. */
-  private void makeRoom(MergedBudget budget, BooleanSupplier lacksRoom) {
+  void makeRoom(MergedBudget budget, BooleanSupplier lacksRoom) {
     NavigableSet<Open> holds = sparingOf(budget);
     while (!holds.isEmpty() && lacksRoom.getAsBoolean()) {
       end(holds.getFirst());
