@@ -93,7 +93,7 @@ class RestoreGrantsTest extends LoggedCluster {
     change(grant("top-up", 50));
     // A wallet remembers the keys of its last thousand spent grants.
     for (int i = 0; isForgotten && i < 1_100; i++) {
-      skipHours(i % 50 == 0 ? 1 : 0);
+      skipHours(i % 500 == 0 ? 1 : 0);
       source.ask(grant("other " + i, 1));
     }
     rig.backUp(false);

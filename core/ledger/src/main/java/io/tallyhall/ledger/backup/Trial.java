@@ -151,8 +151,12 @@ final class Trial {
       calls.makeRoom(counted, () -> reading.budget().standingIn(ledger).limit() > reading.limit());
     }
     check(event, reading, before.held(), unlogged < room);
-    hasUnloggedHolds |= hold != null;
-    if (hold != null && unloggedLast) {
+    boolean isShown =
+        hold != null
+            && (ledger.hasWallet(counted.limit)
+                || ledger.account().peek(counted.limit, timeMs).pool().owed() > 0);
+    hasUnloggedHolds |= isShown;
+    if (hold != null && isShown && unloggedLast) {
       Work work = Work.ofHold(Work.Kind.RELEASED_HOLD, event, timeMs, 0, 0, unlogged);
       calls.keep(
           new Call(counted, work, 0, 0, unlogged, last.orEarlier(Turn.ofWork(work.endsByMs()))),
