@@ -98,9 +98,10 @@ class RestoreGrantsTest extends LoggedCluster {
     }
     rig.backUp(false);
     spendInEachOfManyHours();
+    change(grant("another", 1));
     change(grant("top-up", 50));
 
-    assertRestoresExactly(List.of(isForgotten ? 150L : 100L, 0L, 0L));
+    assertRestoresExactly(List.of(isForgotten ? 151L : 101L, 0L, 0L));
     logStartOfLastChange(null);
     assertUndetermined(billing(work).withChanges(changes), "may have been forgotten");
   }

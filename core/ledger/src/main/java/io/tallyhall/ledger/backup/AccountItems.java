@@ -7,6 +7,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.PastChange;
+import io.tallyhall.ledger.budget.UsageRows;
 import io.tallyhall.ledger.budget.WholeAccount;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -46,10 +47,15 @@ record AccountItems(Account account, MergedBudgets budgets, long wholeAfterMs) {
   private boolean isStillOwed(Alert alert) {
     LimitUsage row = alert.usage();
     Limit live = account.limitSet().live(row.name());
-    return alert.raisedAtMs() <= budgets.startMs()
-        || row.used() + row.overage() + row.refunded() > 0
-        || (live != null
-            && live.spec().soft() == row.soft()
-            && account.has(new Budget(live.id(), row.periodStartMs())));
+    if (alert.raisedAtMs() <= budgets.startMs()
+        || row.used() + row.overage() + row.refunded() > 0) {
+      return true;
+    }
+    Budget own = live == null ? null : new Budget(live.id(), row.periodStartMs());
+    LimitUsage kept =
+        own != null && account.has(own)
+            ? UsageRows.of(account, own, account.peek(own).counters(), true, alert.raisedAtMs())
+            : null;
+    return kept != null && kept.soft() == row.soft() && kept.periodEndMs() == row.periodEndMs();
   }
 }
