@@ -21,7 +21,6 @@ LONGEST_SECONDS = 1_200
 QUICK = ["old-folders-of-moved-cluster"]
 # These do not show in every run.
 RACES = {
-    "restored-split-window-counts-holds-twice",
     "slow-peer-election",
     "starved-follower-stalls-range",
     "vouch-drops-records-that-waited-on-disk",

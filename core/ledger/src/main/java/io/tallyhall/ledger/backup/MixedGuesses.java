@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 
@@ -66,10 +65,10 @@ final class MixedGuesses {
 
   /** {@code faults} tries a guess, and says how often it contradicts the logs. */
   void walk(ToLongFunction<Guess> faults) {
-    Map<Work, Guess.OfHold> reached = new IdentityHashMap<>();
+    var reached = new IdentityHashMap<Work, Guess.OfHold>();
     long fewest = Long.MAX_VALUE;
     for (int step = 0; step < steps; step++) {
-      Map<Work, Guess.OfHold> next = new IdentityHashMap<>(reached);
+      var next = new IdentityHashMap<Work, Guess.OfHold>(reached);
       int surely = random.nextInt(holds.size());
       int odds = random.nextBoolean() ? 2 : holds.size();
       for (int i = 0; i < holds.size(); i++) {
