@@ -21,6 +21,7 @@ import type {
   Usage,
   WorkspaceSettings,
 } from "./answers.js";
+import { numberFor } from "./call-numbers.js";
 import type {
   ChargeOptions,
   CheckOptions,
@@ -443,7 +444,8 @@ export class Calls {
     const answer = await this.#ask<Fields>(() => {
       const body = { key, first_sent_at: nowAsText() };
       fieldsOf(required, Object.keys(required) as Argument[], body);
-      return { op, method: "POST", body: fieldsOf(options, OPTIONS[op], body) };
+      fieldsOf(options, OPTIONS[op], body);
+      return { op, method: "POST", body, number: numberFor(op) };
     });
     answer.key = key;
     if (op === "charge" || op === "reserve" || op === "check") {

@@ -43,6 +43,8 @@ export interface Call {
   body?: Fields;
   /** The `Idempotency-Key` of a change of limit, so that a late copy cannot undo a later change. */
   changeKey?: string;
+  /** Above 0 for a report or an extension. */
+  number?: number;
 }
 
 const MAX_KEY_BYTES = 255;

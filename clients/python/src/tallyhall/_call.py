@@ -5,6 +5,8 @@ import re
 from typing import Any
 from urllib.parse import quote, urlencode
 
+from tallyhall._call_numbers import number_for
+
 _SETTLEMENTS = {"commit", "release", "extend", "record", "report"}
 # A repeat of one of these is a replay. `clients/conformance/joins.csv` has the rules of joining.
 _JOINABLE = {"charge", "reserve", "commit", "record"}
@@ -24,6 +26,7 @@ class Call:
         "join_key",
         "key",
         "method",
+        "number",
         "op",
         "query",
         "segments",
@@ -44,6 +47,7 @@ class Call:
         self.body = body = body or {}
         self.workspace: str | None = segments[0] if segments else body.get("workspace")
         self.change_key = change_key
+        self.number = number_for(op)
         self.key: str | None = body.get("key", change_key) if key is None else key
         is_named = isinstance(self.workspace, str) and isinstance(self.key, str)
         may_join = is_named and op in _JOINABLE and "include_usage" not in body

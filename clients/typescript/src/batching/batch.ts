@@ -1,3 +1,4 @@
+import { numbersHeader } from "../call-numbers.js";
 import { type AnyAnswer, parse, REFUSALS_UNREAD, readBody, readFailure } from "../replies.js";
 import { pathOf } from "../request.js";
 import type { Entry } from "./entry.js";
@@ -87,7 +88,8 @@ export class Batch {
   }
 
   #request(http: Http, maxMs: number): Outgoing {
-    const headers = headersFor(http, this.node);
+    const numbers = numbersHeader(this.#entries.map(({ first }) => first.call.number ?? 0));
+    const headers = { ...headersFor(http, this.node), ...numbers };
     const { call, content, ticket } = (this.#entries[0] as Entry).first;
     let [path, body] = [pathOf(call), content];
     if (this.#entries.length > 1) {

@@ -10,6 +10,7 @@ import httpx
 from tallyhall._answers import Answer
 from tallyhall._batching.entry import Entry
 from tallyhall._batching.window import Window
+from tallyhall._call_numbers import numbers_header
 from tallyhall._nodes import Nodes
 from tallyhall._replies import REFUSALS_UNREAD, read_body, read_failure
 
@@ -44,7 +45,8 @@ class Batch:
             items = ",".join([f'{{"op":"{each.call.op}",{each.content[1:]}' for each in entries])
             self.method, self.path = "POST", "/v1/batch"
             self.headers, self.content = {"Accept": _NDJSON}, f'{{"requests":[{items}]}}'.encode()
-        self.headers = self.headers | nodes.headers_for(self.node)
+        numbers = numbers_header([entry.call.number for entry in entries])
+        self.headers = self.headers | numbers | nodes.headers_for(self.node)
         self._code = 0
         self.streams = False
         self.unread = bytearray()

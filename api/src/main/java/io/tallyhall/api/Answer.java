@@ -131,9 +131,17 @@ public sealed interface Answer {
    * not as the change needs.
    */
   record Conflict(String message, @Nullable HoldState hold) implements Answer {
+    public static final Conflict RELEASED_AFTER_EXPIRY =
+        new Conflict("the hold was released after it had expired", HoldState.EXPIRED);
+
     @Override
     public Status status() {
       return Status.CONFLICT;
+    }
+
+    /** Those clients record a refused report's work only if the hold is called released. */
+    public Conflict forClientsOfRelease06() {
+      return equals(RELEASED_AFTER_EXPIRY) ? new Conflict(message, HoldState.RELEASED) : this;
     }
   }
 

@@ -41,4 +41,9 @@ public enum Op {
   public boolean settles() {
     return this == COMMIT || this == RELEASE || this == EXTEND || this == REPORT;
   }
+
+  /** Whether it can move an open hold's expiry. */
+  public boolean renews() {
+    return this == EXTEND || this == REPORT;
+  }
 }

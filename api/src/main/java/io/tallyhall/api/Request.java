@@ -57,6 +57,7 @@ public sealed interface Request {
     /** Set only while a copy is being made. */
     private long fromMs;
 
+    private long number;
     private boolean isFinal;
     private Amounts growTo = Amounts.NONE;
     private Party party = Party.NONE;
@@ -232,7 +233,7 @@ public sealed interface Request {
     }
 
     public Decide askingTime() {
-      return extendingFrom(ASKS_TIME);
+      return numbered(0).extendingFrom(ASKS_TIME);
     }
 
     /** Every copy of it then asks for the same expiry, however late it arrives. */
@@ -245,6 +246,19 @@ public sealed interface Request {
       Rules.check(op == Op.EXTEND, "only an extension counts from a time");
       Decide copy = with(finishOnly, firstSentAtMs, owner);
       copy.fromMs = timeMs;
+      return copy;
+    }
+
+    /** Its {@link CallNumber}, or 0. */
+    public long number() {
+      return number;
+    }
+
+    public Decide numbered(long callNumber) {
+      Rules.check(op.renews(), "only a report or an extension has a call number");
+      Rules.check(callNumber >= 0, "a call number cannot be negative");
+      Decide copy = with(finishOnly, firstSentAtMs, owner);
+      copy.number = callNumber;
       return copy;
     }
 
@@ -352,6 +366,7 @@ public sealed interface Request {
           && finishOnly == that.finishOnly
           && firstSentAtMs == that.firstSentAtMs
           && fromMs == that.fromMs
+          && number == that.number
           && isFinal == that.isFinal
           && growTo.equals(that.growTo)
           && party.equals(that.party)
@@ -397,6 +412,7 @@ public sealed interface Request {
               op, workspace, key, newAmounts, ttlMs, newFinishOnly, newFirstSentAtMs, newOwner);
       copy.keyText = keyText;
       copy.fromMs = fromMs;
+      copy.number = number;
       copy.isFinal = isFinal;
       copy.growTo = growTo;
       copy.party = party;

@@ -1,5 +1,6 @@
 package io.tallyhall.routing;
 
+import io.tallyhall.api.CallNumber;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallyhall.api.Answer;
@@ -35,6 +36,10 @@ public final class Resender {
   private final Backoff backoff;
   private final Gates gates;
   private final Call.Counts counts = new Call.Counts();
+  private final RandomGenerator random;
+
+  /** 0 until a call needs one. */
+  private long lastCallNumber;
 
   /**
    * @param maxCalls calls beyond this many, in flight or waiting, are answered {@code busy} at once
@@ -43,6 +48,7 @@ public final class Resender {
     this.router = router;
     this.scheduler = scheduler;
     this.maxCalls = maxCalls;
+    this.random = random;
     this.backoff = new Backoff(random);
     this.gates = new Gates(router, scheduler, backoff, this::start);
   }
@@ -71,7 +77,19 @@ public final class Resender {
       return;
     }
     long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
-    dispatch(new Call(request, position, deadline, done, counts), timeoutMs);
+    dispatch(new Call(numbered(request), position, deadline, done, counts), timeoutMs);
+  }
+
+  /** An extension needs no number, since all its attempts here count from one time. */
+  private Request numbered(Request request) {
+    if (request instanceof Request.Decide call
+        && call.op() == Op.REPORT
+        && call.number() == 0
+        && !call.isFinal()) {
+      lastCallNumber = lastCallNumber == 0 ? CallNumber.first(random) : lastCallNumber + 1;
+      return call.numbered(lastCallNumber);
+    }
+    return request;
   }
 
   /**
@@ -174,6 +192,7 @@ public final class Resender {
     private final Gates.@Nullable Gate from;
     private final long remainingAtStartMs;
     private boolean replaced;
+    private boolean sentANumber;
 
     CallAttempt(Call call, Gates.@Nullable Gate from, long remainingMs) {
       this.call = call;
@@ -183,6 +202,7 @@ public final class Resender {
 
     @Override
     public void send(Request request, long remainingMs) {
+      sentANumber = request instanceof Request.Decide decide && decide.number() != 0;
       call.awaitAnswer();
       route(request, call, remainingMs, this);
     }
@@ -196,6 +216,10 @@ public final class Resender {
     @Override
     public void answered(Answer given) {
       Answer answer = Refusals.temporaryIfFromAnOlderNode(given);
+      if (sentANumber && Refusals.lacksTheRequest(given)) {
+        call.request = ((Request.Decide) call.request).numbered(0);
+        answer = Router.busy("the leader takes no call numbers yet");
+      }
       call.answered(answer);
       awaitTheOthersIfRejected();
       goOnAfter(answer);

@@ -29,6 +29,9 @@ final class DecisionCodec implements FeatureCodec {
   /** Comes before a call's tag, and says that options follow its fields. */
   static final int WITH_OPTIONS = 33;
 
+  /** Comes before the whole of a report or extension, with its call number. */
+  static final int NUMBERED = 96;
+
   // The tags of answers.
   private static final int ALLOWED = 0;
   private static final int DENIED = 1;
@@ -48,7 +51,11 @@ final class DecisionCodec implements FeatureCodec {
   public boolean write(Request request, ByteWriter out) {
     if (!(request instanceof Request.Decide r)) {
       return false;
-    } else if (r.hasOptions()) {
+    }
+    if (r.number() != 0) {
+      out.u8(NUMBERED).varint(r.number());
+    }
+    if (r.hasOptions()) {
       writeFields(r, out.u8(WITH_OPTIONS));
       DecideBytes.writeOptions(r, out);
     } else {
@@ -68,6 +75,18 @@ final class DecisionCodec implements FeatureCodec {
 
   @Override
   public @Nullable Request readRequest(int tag, ByteReader in) {
+    if (tag != NUMBERED) {
+      return readCall(tag, in);
+    }
+    long number = in.varint();
+    Request.Decide call = readCall(in.u8(), in);
+    if (call == null || number == 0) {
+      throw new MalformedException("a call number must be above 0, and come before a decision call");
+    }
+    return call.numbered(number);
+  }
+
+  private static Request.@Nullable Decide readCall(int tag, ByteReader in) {
     if (tag != WITH_OPTIONS) {
       return readFields(tag, in);
     }
@@ -125,8 +144,9 @@ final class DecisionCodec implements FeatureCodec {
     } else if (answer instanceof Answer.Extended a) {
       out.u8(EXTENDED).varint(a.expiresAtMs());
     } else if (answer instanceof Answer.Conflict a) {
-      out.u8(CONFLICT).string(a.message());
-      out.optional(a.hold(), (state, to) -> to.u8(state.ordinal()));
+      Answer.Conflict told = version > Hello.VERSION_OF_RELEASE_06 ? a : a.forClientsOfRelease06();
+      out.u8(CONFLICT).string(told.message());
+      out.optional(told.hold(), (state, to) -> to.u8(state.ordinal()));
     } else if (answer instanceof Answer.Found a) {
       boolean hasMore =
           (!a.party().isNone() || a.refund() != null) && version > Hello.OLDEST_VERSION;

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param cluster null from a client, and from a node before 0.5.0
  */
 public record Hello(int version, String token, @Nullable ClusterName cluster) {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
+
+  static final int VERSION_OF_RELEASE_06 = 3;
 
   /** That of release 0.5.0. */
   public static final int OLDEST_VERSION = 2;

@@ -43,6 +43,10 @@ public final class RequestCodec {
   /** Reads only the tag. If it is a decision's, the workspace comes next. */
   public static @Nullable Op readOp(ByteReader in) {
     int tag = in.u8();
+    if (tag == DecisionCodec.NUMBERED) {
+      in.varint();
+      tag = in.u8();
+    }
     return DecisionCodec.opOf(tag == DecisionCodec.WITH_OPTIONS ? in.u8() : tag);
   }
 

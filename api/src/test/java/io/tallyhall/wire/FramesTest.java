@@ -115,6 +115,7 @@ class FramesTest {
           Request.Decide.finalReport("w", "k", AMOUNTS).firstSentAt(99),
           Request.Decide.extend("w", "k", 1).askingTime(),
           Request.Decide.extend("w", "k", 1).countingFrom(9),
+          Request.Decide.extend("w", "k", 1).countingFrom(9).numbered(70_000_001),
           Request.Decide.charge("w", "k", AMOUNTS).by(PARTY),
           Request.Decide.release("w", "k").sentOn(new Answer.Onward(9)),
           new Request.PutLimit("w", "each", SPEC.withPer(Per.MEMBER), 5, null, 8),
@@ -382,6 +383,19 @@ class FramesTest {
         (bytes, offset, length) ->
             Frames.readAnswers(bytes, offset + 4, length - 4, (id, answer) -> read.add(answer)));
     assertThat(read).containsExactly(new Answer.Refused(Status.NO_LIMIT, "none"));
+  }
+
+  @Test
+  void onlyAClientOfRelease06HearsThatALapsedHoldWasReleased() {
+    List<HoldState> ends = new ArrayList<>();
+    for (int version : List.of(Hello.VERSION_OF_RELEASE_06, Hello.VERSION)) {
+      FrameWriter writer = new FrameWriter(version);
+      writer.answer(0, Answer.Conflict.RELEASED_AFTER_EXPIRY);
+      writer.drainTo(
+          (bytes, offset, length) ->
+              Frames.readAnswers(bytes, offset + 4, length - 4, (id, answer) -> ends.add(((Answer.Conflict) answer).hold())));
+    }
+    assertThat(ends).containsExactly(HoldState.RELEASED, HoldState.EXPIRED);
   }
 
   @Test

@@ -85,22 +85,28 @@ class AuditTest extends ScriptedHistory {
 
   @Test
   void aReportMayConflictWithAReleaseThatCameAfterTheExpiry() {
-    releaseLateAndReport();
+    releaseLateAndReport(HoldState.EXPIRED);
     broken();
   }
 
   @Test
+  void thatConflictMayNotCallTheHoldReleased() {
+    releaseLateAndReport(HoldState.RELEASED);
+    broken(API);
+  }
+
+  @Test
   void aReplayMayNotShowThatReleaseAsTheHoldsEnd() {
-    releaseLateAndReport();
+    releaseLateAndReport(HoldState.EXPIRED);
     call(reserve("a", 10), held(HoldState.RELEASED, true));
     broken(API);
   }
 
-  private void releaseLateAndReport() {
+  private void releaseLateAndReport(HoldState shown) {
     call(reserve("a", 10), HELD);
     now += 5_000 * MS;
     call(Decide.release("w", "a"), RELEASED);
-    call(Decide.report("w", "a", tokens(5), 1_000), new Answer.Conflict("", HoldState.RELEASED));
+    call(Decide.report("w", "a", tokens(5), 1_000), new Answer.Conflict("", shown));
   }
 
   @Test

@@ -159,6 +159,14 @@ public sealed interface Command {
   /** Likewise to that instant, so a repeat changes nothing. From cluster format 6. */
   record ExtendUntil(Position position, long untilMs) implements OnHold {}
 
+  /**
+   * A {@link Report} or extension with a call number. From cluster format 7.
+   *
+   * @param fromMs the leader's time that the call has read, or 0
+   * @param totals null for an extension
+   */
+  record Renew(Position position, long call, long fromMs, long ttlMs, @Nullable Cost totals) implements OnHold {}
+
   /** Expires the hold if it is due, and tells how it stands. */
   record Review(Position position) implements OnHold {}
 

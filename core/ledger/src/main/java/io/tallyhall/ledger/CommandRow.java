@@ -22,6 +22,8 @@ final class CommandRow {
   int rank;
   long ttlMs;
   long untilMs;
+  private long call;
+  private long fromMs;
   byte[] key = NO_KEY;
   String owner = "";
   boolean keptOpen;
@@ -69,6 +71,12 @@ final class CommandRow {
       }
       case EXTEND -> ttlMs = in.varint();
       case EXTEND_UNTIL -> untilMs = in.varint();
+      case RENEW -> {
+        call = in.varint();
+fromMs = in.varint();
+        ttlMs = in.varint();
+        cost = in.optional(Cost::read);
+      }
       case VERSION_5_EXTEND -> {
         ttlMs = in.varint();
         // Its call's id, which apply never used.
@@ -125,6 +133,7 @@ final class CommandRow {
       case RELEASE -> new Command.Release(position);
       case EXTEND -> new Command.Extend(position, ttlMs);
       case EXTEND_UNTIL -> new Command.ExtendUntil(position, untilMs);
+      case RENEW -> new Command.Renew(position, call, fromMs, ttlMs, cost);
       case REVIEW -> new Command.Review(position);
       case CLOSE -> new Command.Close(position, details);
       case REFUND -> requireNonNull(refund);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param limits the ids of the limits that admitted it, which are those that settle it
  * @param periods where each of them admitted it; a split may take it to a range without them
  * @param progress null until it has a report
+ * @param renewals null until a numbered call extends it
  */
 public record Hold(
     Position position,
@@ -35,39 +36,53 @@ public record Hold(
     long decidedAtMs,
     long expiresAtMs,
     @Nullable Progress progress,
-    @Nullable Details details)
+    @Nullable Details details,
+    @Nullable Renewals renewals)
     implements KeyState {
   /** No hold has 0 limits, so that count says that flags and their fields come first. */
   private static final int FLAGS_FOLLOW = 0;
 
   private static final int HAS_PROGRESS = 1;
   private static final int HAS_DETAILS = 2;
+  private static final int HAS_RENEWALS = 4;
+
+  public Hold(Position position, int rank, byte[] key, String owner, Cost cost, int[] limits,
+    List<Period> periods, long decidedAtMs, long expiresAtMs, @Nullable Progress progress, @Nullable Details details) {
+    this(position, rank, key, owner, cost, limits, periods, decidedAtMs, expiresAtMs, progress, details, null);
+  }
 
   public HoldTerms terms() {
-    return new HoldTerms(position, rank, cost, limits, decidedAtMs, expiresAtMs, progress, details);
+    return new HoldTerms(position, rank, cost, limits, decidedAtMs, expiresAtMs, progress, details, renewals);
   }
 
   /** Never an earlier expiry, or one beyond the longest life. */
   Hold lastingUntil(long timeMs) {
     long untilMs = Math.max(expiresAtMs, Math.min(timeMs, decidedAtMs + Rules.MAX_TTL_MS));
-    return with(cost, untilMs, progress);
+    return with(cost, untilMs, progress, renewals);
   }
 
   Hold reporting(Cost totals) {
-    return with(cost, expiresAtMs, new Progress(terms().reserved(), terms().totalsWith(totals)));
+    return with(cost, expiresAtMs, new Progress(terms().reserved(), terms().totalsWith(totals)), renewals);
+  }
+
+  Hold renewedBy(Command.Renew renew, long timeMs) {
+    Renewals known = renewals == null ? Renewals.NONE : renewals;
+    long fromMs = known.fromMs(renew.call(), renew.fromMs() == 0 ? timeMs : Math.min(renew.fromMs(), timeMs));
+    Hold renewed = with(cost, expiresAtMs, progress, known.with(renew.call(), fromMs)).lastingUntil(fromMs + renew.ttlMs());
+    return renew.totals() == null ? renewed : renewed.reporting(renew.totals());
   }
 
   /** Only for one with a report. */
   Hold grownTo(Cost size) {
-    return with(cost.atLeast(size), expiresAtMs, requireNonNull(progress));
+    return with(cost.atLeast(size), expiresAtMs, requireNonNull(progress), renewals);
   }
 
   /** It holds nothing, and its expiry by that time commits its totals. */
   public Hold emptiedAt(long timeMs) {
-    return with(cost.beyond(cost), Math.min(expiresAtMs, timeMs), requireNonNull(progress));
+    return with(cost.beyond(cost), Math.min(expiresAtMs, timeMs), requireNonNull(progress), renewals);
   }
 
-  private Hold with(Cost newCost, long untilMs, @Nullable Progress newProgress) {
+  private Hold with(Cost newCost, long untilMs, @Nullable Progress newProgress, @Nullable Renewals newRenewals) {
     return new Hold(
         position,
         rank,
@@ -79,7 +94,7 @@ public record Hold(
         decidedAtMs,
         untilMs,
         newProgress,
-        details);
+        details, newRenewals);
   }
 
   /** Whether it names only limits and meters of that set, and agrees with itself. */
@@ -128,7 +143,7 @@ public record Hold(
     position.write(out);
     out.varint(rank).bytes(key);
     cost.write(out);
-    if (progress != null || details != null) {
+    if (progress != null || details != null || renewals != null) {
       writeFlagged(out);
     }
     out.varint(limits.length);
@@ -144,12 +159,15 @@ public record Hold(
 
   private void writeFlagged(ByteWriter out) {
     out.varint(FLAGS_FOLLOW)
-        .varint((progress == null ? 0 : HAS_PROGRESS) | (details == null ? 0 : HAS_DETAILS));
+        .varint((progress == null ? 0 : HAS_PROGRESS) | (details == null ? 0 : HAS_DETAILS) | (renewals == null ? 0 : HAS_RENEWALS));
     if (progress != null) {
       progress.write(out);
     }
     if (details != null) {
       details.write(out);
+    }
+    if (renewals != null) {
+      renewals.write(out);
     }
   }
 
@@ -192,7 +210,7 @@ public record Hold(
         decidedAtMs,
         terms.expiresAtMs(),
         terms.progress(),
-        terms.details());
+        terms.details(), terms.renewals());
   }
 
   private static HoldTerms readAfterKey(Position position, int rank, ByteReader in) {
@@ -200,17 +218,19 @@ public record Hold(
     int count = in.count();
     Progress progress = null;
     Details details = null;
+    Renewals renewals = null;
     if (count == FLAGS_FOLLOW) {
       long flags = in.varint();
-      if (flags <= 0 || flags > (HAS_PROGRESS | HAS_DETAILS)) {
+      if (flags <= 0 || flags > (HAS_PROGRESS | HAS_DETAILS | HAS_RENEWALS)) {
         throw new MalformedException("a hold has flags that are unknown to this release");
       }
       progress = (flags & HAS_PROGRESS) == 0 ? null : Progress.read(in);
       details = (flags & HAS_DETAILS) == 0 ? null : Details.read(in);
+      renewals = (flags & HAS_RENEWALS) == 0 ? null : Renewals.read(in);
       count = in.count();
     }
     int[] limits = readLimits(count, in);
-    return new HoldTerms(position, rank, cost, limits, in.varint(), in.varint(), progress, details);
+    return new HoldTerms(position, rank, cost, limits, in.varint(), in.varint(), progress, details, renewals);
   }
 
   private static int[] readLimits(int count, ByteReader in) {

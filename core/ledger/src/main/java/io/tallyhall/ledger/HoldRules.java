@@ -47,6 +47,7 @@ final class HoldRules {
       case EXTEND -> become(whole(hold).lastingUntil(timeMs + row.ttlMs));
       case EXTEND_UNTIL -> become(whole(hold).lastingUntil(row.untilMs));
       case REPORT -> become(whole(hold).reporting(row.cost()).lastingUntil(timeMs + row.ttlMs));
+      case RENEW -> become(whole(hold).renewedBy((Command.Renew) row.onKey(), timeMs));
       case GROW -> grow(hold, row.cost(), row.proof);
       case REVIEW -> whole(hold);
       default -> throw new AssertionError(row.tag);

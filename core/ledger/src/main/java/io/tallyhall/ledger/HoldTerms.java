@@ -20,7 +20,8 @@ public record HoldTerms(
     long decidedAtMs,
     long expiresAtMs,
     @Nullable Progress progress,
-    @Nullable Details details) {
+    @Nullable Details details,
+ @Nullable Renewals renewals) {
   /** What its reserve asked for. */
   public Cost reserved() {
     return progress == null ? cost : progress.reserved();

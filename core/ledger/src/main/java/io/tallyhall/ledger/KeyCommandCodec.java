@@ -39,6 +39,8 @@ public final class KeyCommandCodec {
           start(Tag.EXTEND, position, out).varint(ttlMs);
       case Command.ExtendUntil(Position position, long untilMs) ->
           start(Tag.EXTEND_UNTIL, position, out).varint(untilMs);
+      case Command.Renew(Position position, long call, long fromMs, long ttlMs, Cost totals) ->
+          start(Tag.RENEW, position, out).varint(call).varint(fromMs).varint(ttlMs).optional(totals, Cost::write);
       case Command.Review(Position position) -> start(Tag.REVIEW, position, out);
       case Command.Close(Position position, Details details) -> {
         writeDetails(details, out);

@@ -1,5 +1,7 @@
 package io.tallyhall.range;
 
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.CallNumber;
 import static io.tallyhall.range.Rig.SHOP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +52,51 @@ class LateExtensionTest {
     rig.reserve("k", 1, 3_000);
     assertThat(rig.ask(Request.Decide.extend(SHOP, "k", 8_000).countingFrom(Long.MAX_VALUE)))
         .isEqualTo(new Answer.Extended(rig.millis() + 8_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "4"})
+  void aLateCopyOfAReportExtendsNoFurtherButTheSameTotalsInANewCallDo(int ways) {
+    Rig rig = Rig.withLimit(100, ways);
+    rig.reserve("k", 9, 3_000);
+    long answered = expiryAfterReport(rig, 1, 0);
+    rig.ranges.forEach(range -> range.changeLeader(true));
+    rig.pass(2_000);
+    assertThat(expiryAfterReport(rig, 1, 0)).isEqualTo(answered);
+
+    assertThat(expiryAfterReport(rig, 1, 1)).isEqualTo(rig.millis() + 8_000);
+    rig.pass(1_000);
+    long byAnotherSender = expiryAfterReport(rig, 2, 0);
+    assertThat(byAnotherSender).isEqualTo(rig.millis() + 8_000);
+    rig.pass(2_000);
+    assertThat(expiryAfterReport(rig, 1, 0)).isEqualTo(byAnotherSender);
+    rig.assertSound();
+  }
+
+  @Test
+  void aCallThatWasOvertakenStillGetsItsWholeTimeAndStoresItsTotals() {
+    Rig rig = Rig.withLimit(100, 1);
+    rig.reserve("k", 9, 3_000);
+    long overtakenAtMs = expiryAfterReport(rig, 1, 1) - 8_000;
+    rig.pass(2_000);
+    Amounts totals = Amounts.of("tokens", 5);
+    var answer = (Answer.Reported) rig.ask(Request.Decide.report(SHOP, "k", totals, 60_000).numbered(CallNumber.of(1, 0)));
+    assertThat(answer.hold().expiresAtMs()).isEqualTo(overtakenAtMs + 60_000);
+    assertThat(answer.amounts()).isEqualTo(totals);
+  }
+
+  @Test
+  void copiesOfANumberedExtensionAgreeThoughEachNodeReadsTheTime() {
+    Rig rig = Rig.withLimit(100, 1);
+    rig.reserve("k", 1, 3_000);
+    Answer first = rig.ask(call(rig, "k").numbered(CallNumber.of(1, 0)));
+    rig.pass(2_000);
+    assertThat(rig.ask(call(rig, "k").numbered(CallNumber.of(1, 0)))).isEqualTo(first);
+  }
+
+  private static long expiryAfterReport(Rig rig, long series, long count) {
+    var report = Request.Decide.report(SHOP, "k", Amounts.of("tokens", 1), 8_000);
+    return ((Answer.Reported) rig.ask(report.numbered(CallNumber.of(series, count)))).hold().expiresAtMs();
   }
 
   private static Request.Decide call(Rig rig, String key) {

@@ -275,7 +275,7 @@ class ReportTest {
     rig.skipTo(rig.millis() + 1_000);
     assertThat(rig.ask(Decide.release(SHOP, key)).status()).isEqualTo(Status.RELEASED);
     rig.ranges.getLast().changeLeader(true);
-    assertThat(((Answer.Conflict) rig.ask(report(50))).hold()).isEqualTo(HoldState.RELEASED);
+    assertThat(((Answer.Conflict) rig.ask(report(50))).hold()).isEqualTo(HoldState.EXPIRED);
     assertThat(rig.ask(Decide.release(SHOP, key)).status()).isEqualTo(Status.RELEASED);
     assertThat(lookUp().hold().state()).isEqualTo(HoldState.EXPIRED);
     assertUsage(0, 0, 0);
@@ -326,7 +326,6 @@ class ReportTest {
   }
 
   @Test
-  @ExpectedToFail("Clients record their work only on `released`, and a hold's end never changes")
   void aReportAndALookupNameTheSameEndOfALapsedHold() {
     reserve(1_000, 1, 100, 1_000);
     rig.pass(2_000);

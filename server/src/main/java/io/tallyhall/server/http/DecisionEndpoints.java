@@ -69,7 +69,7 @@ final class DecisionEndpoints {
     boolean includeUsage;
     try {
       body.only(requireNonNull(FIELDS.get(op)));
-      request = parse(op, body, op == Op.CHECK ? "" : call.key(body));
+      request = parse(op, body, op == Op.CHECK ? "" : call.key(body), CallNumbers.of(call.headers(), 1)[0]);
       includeUsage = body.flag("include_usage");
     } catch (InvalidRequestException e) {
       EchoedFields echo =
@@ -114,25 +114,26 @@ final class DecisionEndpoints {
   private static void batch(HttpCall call) {
     JsonNode items = call.body().only("requests").list("requests");
     Rules.checkRange("the length of requests", items.size(), 0, MAX_BATCH);
+    long[] numbers = CallNumbers.of(call.headers(), items.size());
     Consumer<CallResult> answers =
         StreamedBatch.isAskedFor(call.headers())
             ? new StreamedBatch(call, items.size())
             : new WholeBatch(call, items.size());
     for (int i = 0; i < items.size(); i++) {
-      decideItem(call, items.get(i), i, answers);
+      decideItem(call, items.get(i), i, numbers[i], answers);
     }
   }
 
   /** A bad item is answered {@code invalid} in its place, and does not spoil the others. */
   private static void decideItem(
-      HttpCall call, JsonNode item, int index, Consumer<CallResult> done) {
+      HttpCall call, JsonNode item, int index, long number, Consumer<CallResult> done) {
     Request.Decide request;
     boolean includeUsage;
     try {
       JsonFields body = bodyOf(item);
       Op op = body.choice("op", TextForms.OPS);
       body.only(requireNonNull(BATCH_FIELDS.get(op)));
-      request = parse(op, body, op == Op.CHECK ? "" : body.text("key"));
+      request = parse(op, body, op == Op.CHECK ? "" : body.text("key"), number);
       includeUsage = body.flag("include_usage");
     } catch (InvalidRequestException e) {
       EchoedFields echo =
@@ -148,7 +149,7 @@ final class DecisionEndpoints {
     return new JsonFields("each of requests", item);
   }
 
-  private static Request.Decide parse(Op op, JsonFields body, String key) {
+  private static Request.Decide parse(Op op, JsonFields body, String key, long number) {
     long defaultTtlMs = op == Op.RESERVE || op == Op.REPORT ? Rules.DEFAULT_TTL_MS : 0;
     Long firstSentAtMs = body.optionalInstant("first_sent_at");
     Request.Decide request =
@@ -168,10 +169,18 @@ final class DecisionEndpoints {
     if (body.has("labels")) {
       request = request.labelled(body.labels());
     }
+    if (number != 0) {
+      request = request.numbered(number);
+    }
     if (body.has("hold")) {
       request = request.growingTo(body.amounts("hold"));
     }
     return body.flag("final") ? request.asFinal() : request;
+  }
+
+  /** Those clients date every report and number none. Nothing else sets them apart. */
+  private static boolean mayBeFromRelease06(Request.Decide request) {
+    return request.op() == Op.REPORT && request.firstSentAtMs() != 0 && request.number() == 0;
   }
 
   private static void decide(
@@ -184,7 +193,11 @@ final class DecisionEndpoints {
     call.ask(
         request,
         index,
-        answer -> {
+        given -> {
+          Answer answer =
+              given instanceof Answer.Conflict conflict && mayBeFromRelease06(request)
+                  ? conflict.forClientsOfRelease06()
+                  : given;
           if (includeUsage
               && !(answer instanceof Answer.Retry)
               && answer.status() != Status.FORBIDDEN) {

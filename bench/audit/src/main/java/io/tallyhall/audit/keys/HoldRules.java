@@ -56,18 +56,10 @@ public final class HoldRules {
       long askedAt = key.firstStart(attempt -> attempt.op() == cause);
       key.require(askedAt <= key.endingSeenAt, Promise.P6, "no attempt can have ended the hold");
       key.require(
-          askedAt <= key.latestExpiry(cause == Op.COMMIT ? askedAt : NEVER)
-              || onlyReportsShowItsEnd(key),
+          askedAt <= key.latestExpiry(cause == Op.COMMIT ? askedAt : NEVER),
           Promise.API,
           "an expired hold was settled");
     }
-  }
-
-  /** A report also conflicts with a release that came after the expiry. */
-  private static boolean onlyReportsShowItsEnd(KeyOutcome key) {
-    return key.reports != null
-        && key.attempts.stream()
-            .allMatch(it -> Revealed.ending(it) == null || ReportRules.judges(it));
   }
 
   private static void isShownAsItWas(KeyOutcome key, Exchange attempt) {

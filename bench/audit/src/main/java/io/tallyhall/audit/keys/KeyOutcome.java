@@ -1,5 +1,6 @@
 package io.tallyhall.audit.keys;
 
+import io.tallyhall.api.CallNumber;
 import static io.tallyhall.audit.history.AuditSettings.MILLI;
 import static io.tallyhall.audit.history.AuditSettings.NEVER;
 import static java.util.Objects.requireNonNull;
@@ -117,17 +118,8 @@ public final class KeyOutcome {
     return false;
   }
 
-  /**
-   * With reports, {@code committed} also answers for a hold that had expired. So does a conflict
-   * with a release, which {@link ReportRules} judges.
-   */
+  /** With reports, {@code committed} also answers for a hold that had expired. */
   @Nullable HoldState endingShownBy(Exchange attempt) {
-    if (triedAReport
-        && ReportRules.judges(attempt)
-        && Revealed.ending(attempt) == HoldState.RELEASED
-        && attempts.stream().anyMatch(it -> Revealed.ending(it) == HoldState.EXPIRED)) {
-      return HoldState.EXPIRED;
-    }
     return triedAReport
             && attempt.op() != Op.RECORD
             && attempt.answer() instanceof Answer.Committed it
@@ -250,8 +242,20 @@ public final class KeyOutcome {
     return Math.max(byTtl - settings.expirySlackNanos(), byStamps);
   }
 
-  /** An extension counts from the leader's time that it names, or else from its arrival. */
+  /** A numbered call may count from another of its copies, or from a later call of its sender. */
   long extendsFrom(Exchange attempt) {
+    long number = attempt.decide().number();
+    long from = aloneExtendsFrom(attempt);
+    for (Exchange other : attempts) {
+      if (number != 0 && CallNumber.beganBy(number, other.decide().number()) && mayHaveActed(other)) {
+        from = Math.min(from, aloneExtendsFrom(other));
+      }
+    }
+    return from;
+  }
+
+  /** An extension counts from the leader's time that it names, or else from its arrival. */
+  private long aloneExtendsFrom(Exchange attempt) {
     long fromMs = attempt.decide().fromMs();
     return fromMs == 0
         ? attempt.start()

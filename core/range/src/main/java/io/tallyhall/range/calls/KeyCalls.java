@@ -409,7 +409,14 @@ public final class KeyCalls implements CallRows {
     };
   }
 
+  boolean goesByItsNumber(Request.Decide request) {
+    return request.number() != 0 && term.node().usesFormat7();
+  }
+
   private Command.OnKey extension(Position position, Request.Decide request) {
+    if (goesByItsNumber(request)) {
+      return new Command.Renew(position, request.number(), request.fromMs(), request.ttlMs(), null);
+    }
     return request.fromMs() == 0 || !term.node().usesFormat6()
         ? new Command.Extend(position, request.ttlMs())
         : new Command.ExtendUntil(

@@ -117,7 +117,7 @@ final class Replies {
           ? new Answer.Conflict("a report was billed after the hold had expired", end.state())
           : settlement(request, end, limitSet, replayed);
     } else if (ended.isReleased()) {
-      return new Answer.Conflict("the hold was released after it had expired", HoldState.RELEASED);
+      return Answer.Conflict.RELEASED_AFTER_EXPIRY;
     }
     Cost asked = KeyCalls.askedOf(request, ended.size(), limitSet);
     if (request.op() == Op.COMMIT && !ended.hasReport() && !ended.billed().equals(asked)) {
