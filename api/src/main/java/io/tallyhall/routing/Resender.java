@@ -1,9 +1,9 @@
 package io.tallyhall.routing;
 
-import io.tallyhall.api.CallNumber;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.CallNumber;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;

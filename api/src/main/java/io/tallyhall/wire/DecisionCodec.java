@@ -81,7 +81,8 @@ final class DecisionCodec implements FeatureCodec {
     long number = in.varint();
     Request.Decide call = readCall(in.u8(), in);
     if (call == null || number == 0) {
-      throw new MalformedException("a call number must be above 0, and come before a decision call");
+      throw new MalformedException(
+          "a call number must be above 0, and come before a decision call");
     }
     return call.numbered(number);
   }

@@ -115,7 +115,6 @@ class FramesTest {
           Request.Decide.finalReport("w", "k", AMOUNTS).firstSentAt(99),
           Request.Decide.extend("w", "k", 1).askingTime(),
           Request.Decide.extend("w", "k", 1).countingFrom(9),
-          Request.Decide.extend("w", "k", 1).countingFrom(9).numbered(70_000_001),
           Request.Decide.charge("w", "k", AMOUNTS).by(PARTY),
           Request.Decide.release("w", "k").sentOn(new Answer.Onward(9)),
           new Request.PutLimit("w", "each", SPEC.withPer(Per.MEMBER), 5, null, 8),
@@ -318,7 +317,7 @@ class FramesTest {
   @Test
   void aHelloKeepsItsBytes() {
     assertThat(HexFormat.of().formatHex(Hello.of("t").toFrame()))
-        .isEqualTo("0000000b" + "54414c4c5948414c" + "03" + "0174");
+        .isEqualTo("0000000b" + "54414c4c5948414c" + "04" + "0174");
   }
 
   @Test
@@ -386,6 +385,21 @@ class FramesTest {
   }
 
   @Test
+  void aCallNumberComesBeforeAllThatAnOlderNodeCouldRead() {
+    Request numbered =
+        Request.Decide.extend("w", "k", 1)
+            .countingFrom(9)
+            .sentOn(new Answer.Onward(3))
+            .numbered(70_000_001);
+    ByteWriter out = new ByteWriter();
+    new DecisionCodec().write(numbered, out);
+    ByteReader in = new ByteReader(out.toArray());
+
+    assertThat(in.u8()).isEqualTo(96);
+    assertThat(new DecisionCodec().readRequest(96, in)).isEqualTo(numbered);
+  }
+
+  @Test
   void onlyAClientOfRelease06HearsThatALapsedHoldWasReleased() {
     List<HoldState> ends = new ArrayList<>();
     for (int version : List.of(Hello.VERSION_OF_RELEASE_06, Hello.VERSION)) {
@@ -393,7 +407,11 @@ class FramesTest {
       writer.answer(0, Answer.Conflict.RELEASED_AFTER_EXPIRY);
       writer.drainTo(
           (bytes, offset, length) ->
-              Frames.readAnswers(bytes, offset + 4, length - 4, (id, answer) -> ends.add(((Answer.Conflict) answer).hold())));
+              Frames.readAnswers(
+                  bytes,
+                  offset + 4,
+                  length - 4,
+                  (id, answer) -> ends.add(((Answer.Conflict) answer).hold())));
     }
     assertThat(ends).containsExactly(HoldState.RELEASED, HoldState.EXPIRED);
   }

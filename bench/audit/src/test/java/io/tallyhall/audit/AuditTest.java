@@ -99,7 +99,7 @@ class AuditTest extends ScriptedHistory {
   void aReplayMayNotShowThatReleaseAsTheHoldsEnd() {
     releaseLateAndReport(HoldState.EXPIRED);
     call(reserve("a", 10), held(HoldState.RELEASED, true));
-    broken(API);
+    broken(P2);
   }
 
   private void releaseLateAndReport(HoldState shown) {

@@ -165,7 +165,8 @@ public sealed interface Command {
    * @param fromMs the leader's time that the call has read, or 0
    * @param totals null for an extension
    */
-  record Renew(Position position, long call, long fromMs, long ttlMs, @Nullable Cost totals) implements OnHold {}
+  record Renew(Position position, long call, long fromMs, long ttlMs, @Nullable Cost totals)
+      implements OnHold {}
 
   /** Expires the hold if it is due, and tells how it stands. */
   record Review(Position position) implements OnHold {}

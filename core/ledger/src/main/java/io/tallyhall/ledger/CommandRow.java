@@ -73,7 +73,7 @@ final class CommandRow {
       case EXTEND_UNTIL -> untilMs = in.varint();
       case RENEW -> {
         call = in.varint();
-fromMs = in.varint();
+        fromMs = in.varint();
         ttlMs = in.varint();
         cost = in.optional(Cost::read);
       }

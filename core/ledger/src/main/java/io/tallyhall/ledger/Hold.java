@@ -46,13 +46,36 @@ public record Hold(
   private static final int HAS_DETAILS = 2;
   private static final int HAS_RENEWALS = 4;
 
-  public Hold(Position position, int rank, byte[] key, String owner, Cost cost, int[] limits,
-    List<Period> periods, long decidedAtMs, long expiresAtMs, @Nullable Progress progress, @Nullable Details details) {
-    this(position, rank, key, owner, cost, limits, periods, decidedAtMs, expiresAtMs, progress, details, null);
+  public Hold(
+      Position position,
+      int rank,
+      byte[] key,
+      String owner,
+      Cost cost,
+      int[] limits,
+      List<Period> periods,
+      long decidedAtMs,
+      long expiresAtMs,
+      @Nullable Progress progress,
+      @Nullable Details details) {
+    this(
+        position,
+        rank,
+        key,
+        owner,
+        cost,
+        limits,
+        periods,
+        decidedAtMs,
+        expiresAtMs,
+        progress,
+        details,
+        null);
   }
 
   public HoldTerms terms() {
-    return new HoldTerms(position, rank, cost, limits, decidedAtMs, expiresAtMs, progress, details, renewals);
+    return new HoldTerms(
+        position, rank, cost, limits, decidedAtMs, expiresAtMs, progress, details, renewals);
   }
 
   /** Never an earlier expiry, or one beyond the longest life. */
@@ -62,13 +85,17 @@ public record Hold(
   }
 
   Hold reporting(Cost totals) {
-    return with(cost, expiresAtMs, new Progress(terms().reserved(), terms().totalsWith(totals)), renewals);
+    return with(
+        cost, expiresAtMs, new Progress(terms().reserved(), terms().totalsWith(totals)), renewals);
   }
 
   Hold renewedBy(Command.Renew renew, long timeMs) {
     Renewals known = renewals == null ? Renewals.NONE : renewals;
-    long fromMs = known.fromMs(renew.call(), renew.fromMs() == 0 ? timeMs : Math.min(renew.fromMs(), timeMs));
-    Hold renewed = with(cost, expiresAtMs, progress, known.with(renew.call(), fromMs)).lastingUntil(fromMs + renew.ttlMs());
+    long fromMs =
+        known.fromMs(renew.call(), renew.fromMs() == 0 ? timeMs : Math.min(renew.fromMs(), timeMs));
+    Hold renewed =
+        with(cost, expiresAtMs, progress, known.with(renew.call(), fromMs))
+            .lastingUntil(fromMs + renew.ttlMs());
     return renew.totals() == null ? renewed : renewed.reporting(renew.totals());
   }
 
@@ -79,10 +106,12 @@ public record Hold(
 
   /** It holds nothing, and its expiry by that time commits its totals. */
   public Hold emptiedAt(long timeMs) {
-    return with(cost.beyond(cost), Math.min(expiresAtMs, timeMs), requireNonNull(progress), renewals);
+    return with(
+        cost.beyond(cost), Math.min(expiresAtMs, timeMs), requireNonNull(progress), renewals);
   }
 
-  private Hold with(Cost newCost, long untilMs, @Nullable Progress newProgress, @Nullable Renewals newRenewals) {
+  private Hold with(
+      Cost newCost, long untilMs, @Nullable Progress newProgress, @Nullable Renewals newRenewals) {
     return new Hold(
         position,
         rank,
@@ -94,7 +123,8 @@ public record Hold(
         decidedAtMs,
         untilMs,
         newProgress,
-        details, newRenewals);
+        details,
+        newRenewals);
   }
 
   /** Whether it names only limits and meters of that set, and agrees with itself. */
@@ -159,7 +189,10 @@ public record Hold(
 
   private void writeFlagged(ByteWriter out) {
     out.varint(FLAGS_FOLLOW)
-        .varint((progress == null ? 0 : HAS_PROGRESS) | (details == null ? 0 : HAS_DETAILS) | (renewals == null ? 0 : HAS_RENEWALS));
+        .varint(
+            (progress == null ? 0 : HAS_PROGRESS)
+                | (details == null ? 0 : HAS_DETAILS)
+                | (renewals == null ? 0 : HAS_RENEWALS));
     if (progress != null) {
       progress.write(out);
     }
@@ -210,7 +243,8 @@ public record Hold(
         decidedAtMs,
         terms.expiresAtMs(),
         terms.progress(),
-        terms.details(), terms.renewals());
+        terms.details(),
+        terms.renewals());
   }
 
   private static HoldTerms readAfterKey(Position position, int rank, ByteReader in) {
@@ -230,7 +264,8 @@ public record Hold(
       count = in.count();
     }
     int[] limits = readLimits(count, in);
-    return new HoldTerms(position, rank, cost, limits, in.varint(), in.varint(), progress, details, renewals);
+    return new HoldTerms(
+        position, rank, cost, limits, in.varint(), in.varint(), progress, details, renewals);
   }
 
   private static int[] readLimits(int count, ByteReader in) {

@@ -21,7 +21,7 @@ public record HoldTerms(
     long expiresAtMs,
     @Nullable Progress progress,
     @Nullable Details details,
- @Nullable Renewals renewals) {
+    @Nullable Renewals renewals) {
   /** What its reserve asked for. */
   public Cost reserved() {
     return progress == null ? cost : progress.reserved();

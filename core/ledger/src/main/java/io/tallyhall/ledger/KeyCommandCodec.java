@@ -40,7 +40,11 @@ public final class KeyCommandCodec {
       case Command.ExtendUntil(Position position, long untilMs) ->
           start(Tag.EXTEND_UNTIL, position, out).varint(untilMs);
       case Command.Renew(Position position, long call, long fromMs, long ttlMs, Cost totals) ->
-          start(Tag.RENEW, position, out).varint(call).varint(fromMs).varint(ttlMs).optional(totals, Cost::write);
+          start(Tag.RENEW, position, out)
+              .varint(call)
+              .varint(fromMs)
+              .varint(ttlMs)
+              .optional(totals, Cost::write);
       case Command.Review(Position position) -> start(Tag.REVIEW, position, out);
       case Command.Close(Position position, Details details) -> {
         writeDetails(details, out);

@@ -42,7 +42,8 @@ class HoldsTest {
 
     assertThat(holds.terms(KEY))
         .usingRecursiveComparison()
-        .isEqualTo(new HoldTerms(KEY, 1, hold.cost(), hold.limits(), 50, EXPIRY_MS, null, null, null));
+        .isEqualTo(
+            new HoldTerms(KEY, 1, hold.cost(), hold.limits(), 50, EXPIRY_MS, null, null, null));
     assertThat(holds.get(KEY)).usingRecursiveComparison().isEqualTo(hold);
     assertThat(holds.terms(NEIGHBOUR)).isNull();
   }

@@ -221,11 +221,30 @@ class LateChangeTest {
 
   @Test
   @ExpectedToFail(
-      value = "a turn is kept only against callers at under half the distance",
+      value = "turns are kept only for the farthest callers",
       withExceptions = AssertionError.class)
-  void aFarCallerGetsATurnBesideOnesThatAreOverHalfAsFar() {
+  void eachOfSeveralFarCallersGetsATurnBesideANearOne() {
+    int[] roundTripsMs = {150, 400, 1_000};
+    Request[] changes = new Request[roundTripsMs.length];
+    boolean[] made = new boolean[roundTripsMs.length];
+    for (int passed = 0; passed <= 30_000; passed += 10) {
+      changeFromNearFor(10);
+      for (int i = 0; i < changes.length; i++) {
+        if (passed % (2 * roundTripsMs[i]) == 0) {
+          changes[i] = ticketed(sized("tokens", 7));
+        } else if (passed % roundTripsMs[i] == 0) {
+          made[i] |= rig.ask(changes[i]).status() == Status.OK;
+        }
+      }
+    }
+
+    assertThat(made).containsOnly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {210, 250, 390})
+  void aFarCallerGetsATurnBesideOnesThatAreOverHalfAsFar(int nearMs) {
     int farMs = 400;
-    int nearMs = 250;
     Deque<Request> nearUnderWay = new ArrayDeque<>();
     List<Status> farAnswers = new ArrayList<>();
     Request far = ticketed(sized("tokens", 7));

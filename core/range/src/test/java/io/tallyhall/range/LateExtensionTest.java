@@ -1,11 +1,11 @@
 package io.tallyhall.range;
 
-import io.tallyhall.api.Amounts;
-import io.tallyhall.api.CallNumber;
 import static io.tallyhall.range.Rig.SHOP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.CallNumber;
 import io.tallyhall.api.Request;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,7 +80,9 @@ class LateExtensionTest {
     long overtakenAtMs = expiryAfterReport(rig, 1, 1) - 8_000;
     rig.pass(2_000);
     Amounts totals = Amounts.of("tokens", 5);
-    var answer = (Answer.Reported) rig.ask(Request.Decide.report(SHOP, "k", totals, 60_000).numbered(CallNumber.of(1, 0)));
+    var answer =
+        (Answer.Reported)
+            rig.ask(Request.Decide.report(SHOP, "k", totals, 60_000).numbered(CallNumber.of(1, 0)));
     assertThat(answer.hold().expiresAtMs()).isEqualTo(overtakenAtMs + 60_000);
     assertThat(answer.amounts()).isEqualTo(totals);
   }
@@ -96,7 +98,9 @@ class LateExtensionTest {
 
   private static long expiryAfterReport(Rig rig, long series, long count) {
     var report = Request.Decide.report(SHOP, "k", Amounts.of("tokens", 1), 8_000);
-    return ((Answer.Reported) rig.ask(report.numbered(CallNumber.of(series, count)))).hold().expiresAtMs();
+    return ((Answer.Reported) rig.ask(report.numbered(CallNumber.of(series, count))))
+        .hold()
+        .expiresAtMs();
   }
 
   private static Request.Decide call(Rig rig, String key) {

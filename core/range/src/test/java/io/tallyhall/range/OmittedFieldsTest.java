@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A field that a PUT of a limit or a plan leaves out keeps its value. */
 class OmittedFieldsTest {
@@ -110,6 +111,26 @@ class OmittedFieldsTest {
           .isEqualTo(Status.INVALID);
       assertThat(rig.ask(new ReadPlans("pro"))).isEqualTo(before);
     }
+  }
+
+  @Test
+  @ExpectedToFail("a change's id leaves out which fields it omits")
+  void aKeyThatComesAgainWithAnOptionTurnedOffIsAMismatch() {
+    specAfter(put(FULL, 100));
+    specAfter(put(PLAIN, 200).withKey("k"));
+
+    assertThat(rig.ask(put(PLAIN, 200, Field.ROLLOVER).withKey("k")).status())
+        .isEqualTo(Status.MISMATCH);
+  }
+
+  @Test
+  @ExpectedToFail("a plan's limits do not fit in the record of its change")
+  void aPlansPutReplaysWhatItKeptAfterThePlanHasChanged() {
+    rig.ask(PlanChange.put(Plan.of("pro", new PlanLimit("tokens", FULL, 100)), false, 0));
+    Answer first = rig.ask(putPlan().withKey("k"));
+    rig.ask(putPlan(Field.values()));
+
+    assertThat(rig.ask(putPlan().withKey("k"))).isEqualTo(first);
   }
 
   @Test

@@ -308,6 +308,19 @@ class ReportTest {
     assertThat(grow(500)).isTrue();
   }
 
+  @Test
+  @ExpectedToFail("the sum of a soft limit's holds has 64 bits, and nothing bounds it")
+  void hugeHoldsOnASoftLimitNeverReadAsFew() {
+    rig = new Rig();
+    LimitSpec soft = LimitSpec.of("tokens", PeriodKind.MONTH).withSoft(true);
+    rig.ask(new Request.PutLimit(SHOP, "tokens", soft, 100, null, 0));
+    for (int i = 0; i < 4_096; i++) {
+      rig.reserve("huge" + i, 1L << 52, 60_000);
+    }
+    rig.reserve("small", 2, 60_000);
+    assertThat(rig.usage().held()).isGreaterThan(2);
+  }
+
   private Boolean grow(long size) {
     return ((Answer.Reported) rig.ask(report(1).growingTo(tokens(size)))).grown();
   }

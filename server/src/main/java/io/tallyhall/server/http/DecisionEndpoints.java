@@ -69,7 +69,9 @@ final class DecisionEndpoints {
     boolean includeUsage;
     try {
       body.only(requireNonNull(FIELDS.get(op)));
-      request = parse(op, body, op == Op.CHECK ? "" : call.key(body), CallNumbers.of(call.headers(), 1)[0]);
+      request =
+          parse(
+              op, body, op == Op.CHECK ? "" : call.key(body), CallNumbers.of(call.headers(), 1)[0]);
       includeUsage = body.flag("include_usage");
     } catch (InvalidRequestException e) {
       EchoedFields echo =

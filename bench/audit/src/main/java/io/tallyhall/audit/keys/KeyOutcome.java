@@ -1,12 +1,12 @@
 package io.tallyhall.audit.keys;
 
-import io.tallyhall.api.CallNumber;
 import static io.tallyhall.audit.history.AuditSettings.MILLI;
 import static io.tallyhall.audit.history.AuditSettings.NEVER;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.CallNumber;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
@@ -247,7 +247,9 @@ public final class KeyOutcome {
     long number = attempt.decide().number();
     long from = aloneExtendsFrom(attempt);
     for (Exchange other : attempts) {
-      if (number != 0 && CallNumber.beganBy(number, other.decide().number()) && mayHaveActed(other)) {
+      if (number != 0
+          && CallNumber.beganBy(number, other.decide().number())
+          && mayHaveActed(other)) {
         from = Math.min(from, aloneExtendsFrom(other));
       }
     }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's {@link ChangeTickets} for limits, with turns for far callers. A ticket comes back a
  * round trip old, so a nearer caller that keeps changing a limit would always overtake it. Once
- * that has happened twice in a row, much younger tickets are refused until the far caller has had
- * time to try again. A turn only ever refuses, so it cannot let a late change in.
+ * that has happened twice in a row, the tickets of nearer callers are refused until the far caller
+ * has had time to try again. A turn only ever refuses, so it cannot let a late change in.
  */
 public final class FairTickets {
   private static final long MS = 1_000_000;
@@ -23,15 +23,24 @@ public final class FairTickets {
 
   private static final int MOST_LOSSES = 1_024;
 
-  /** The farthest caller's last try at one limit, and the turn that is kept for its next. */
-  private record Loss(long atNanos, long ageNanos, long turnNanos) {
+  /**
+   * The farthest caller's last try at one limit, and the turn that is kept for its next.
+   *
+   * @param rivalNanos the age of the oldest younger ticket that has been used meanwhile, or 0
+   */
+  private record Loss(long atNanos, long ageNanos, long rivalNanos, long turnNanos) {
     /** An attempt takes two round trips. Near callers that only collide must not wait long. */
     long longestGapNanos() {
       return 3 * ageNanos + Math.min(25 * ageNanos, PAUSE_NANOS);
     }
 
     boolean isOfANearerCaller(long otherAgeNanos) {
-      return 2 * otherAgeNanos < ageNanos;
+      return 2 * otherAgeNanos < ageNanos + rivalNanos;
+    }
+
+    /** That ticket may be the far caller's own, so its turn ends. Another loss shows it was not. */
+    Loss afterUseOf(long otherAgeNanos) {
+      return new Loss(atNanos, ageNanos, Math.max(rivalNanos, otherAgeNanos), 0);
     }
   }
 
@@ -70,8 +79,10 @@ public final class FairTickets {
       return "busy: a change of this limit from farther away has the next turn";
     }
     if (tickets.use(limit, ticket, termBegan)) {
-      if (!isNearer) {
+      if (last != null && ageNanos >= last.ageNanos()) {
         lossByLimit.remove(limit);
+      } else if (last != null && !isNearer) {
+        lossByLimit.put(limit, last.afterUseOf(ageNanos));
       }
       return null;
     }
@@ -93,13 +104,14 @@ public final class FairTickets {
 
   /** Only a ticket that was taken after a refusal shows a caller who is still there. */
   private void noteLoss(long limit, @Nullable Loss last, long ageNanos, long nowNanos) {
-    var loss = new Loss(nowNanos, ageNanos, 0);
+    var loss = new Loss(nowNanos, ageNanos, 0, 0);
     if (last == null || loss.isOfANearerCaller(last.ageNanos())) {
       lossByLimit.putLast(limit, loss);
     } else if (nowNanos - last.atNanos() >= ageNanos) {
       long cycleNanos = nowNanos - last.atNanos();
       long turnNanos = Math.min(3 * cycleNanos, loss.longestGapNanos());
-      lossByLimit.putLast(limit, new Loss(nowNanos, ageNanos, turnNanos));
+      long rivalNanos = last.rivalNanos() < ageNanos ? last.rivalNanos() : 0;
+      lossByLimit.putLast(limit, new Loss(nowNanos, ageNanos, rivalNanos, turnNanos));
     }
     if (lossByLimit.size() > MOST_LOSSES) {
       lossByLimit.pollFirstEntry();
