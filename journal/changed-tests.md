@@ -566,7 +566,7 @@ Models that had not made these changes read them, and gave these verdicts.
 | The simulation's `Restoration` | It accepts that a cluster with early callers refuses a restore | **Looser.** It does not check that a caller was answered |
 | `RestoredCustomersTest` | This new test leaves out customers with no logged line, periods before the first logged work, and empty rows | **Looser** than its first version |
 | `RestoreSignUpsTest` | A denied first call now expects a refusal, where it expected an exact restore | **Looser.** It asserts a known issue |
-| The audit's `KeyOutcome` | A report's conflict may say `released` of a hold that reads `expired` | Slightly looser, as the new answer needs. No bill gets through |
+| The audit's `KeyOutcome` | A report's conflict could say `released` of a hold that reads `expired`. A numbered report now counts from its first copy, or from a later call of its sender | The first is strict again. The second is looser by at most the call's length, as for extensions |
 | The clients' `start_empty` | It starts nodes that wait for a restore | As strict |
 | Three gateway scripts | Two give their records an amount. One stalls for 10 s and not 4 | The last one's control no longer does anything |
 
@@ -594,7 +594,7 @@ A model that had made none of these changes read them, and gave these verdicts. 
 | The simulation's `StreamingCustomer` | It tops its credit up, and takes top-ups back. | **Looser** for denials, which it still judges by the first credit alone. It covers more calls. |
 | `RestoreDifferentialTest` | A restore may name a limit that was put in a period with a hold, if a grant was left or the history has soft limits. | **Looser.** Only a cut that left no room beside open holds was excused before. |
 | `RestoredCustomersTest` | It compares more customers, periods, holds and alerts, and splits workspaces. Only a customer who may have raced may be named. | It is mostly stricter. It is **looser** in that it skips the `limit` of idle closed periods and history without labels, and its charge before each read can bring a missing default plan. |
-| The audit's `HoldRules` | A conflict may call a hold `released` that had expired first. | **Looser.** It accepts a known issue, which `ReportTest` shows. A replay or lookup that says so still fails. |
+| The audit's `HoldRules` | A conflict could call a hold `released` that had expired first. | It is strict again, and `AuditTest` requires it to find that answer. |
 | The fast clocks in `LeapingPairTest` | Two fast clocks in a cut may stamp ahead until 10 s after it ends. | **Looser.** Two wrong clocks of a range's three were never covered by the promises. But the test also passes if no charge is allowed after the cut. |
 | `RestoreGrantsTest` and `RestoreDoubtsTest` | A grant's key is now still remembered where they expected it to be forgotten. | **Looser** in coverage, since neither reaches a forgotten key any more. Their figures are still exact. |
 | The audit's `WorkspaceRead`, and the history checker's reads | A read may lack a lifetime limit that was put after its instant. | They correct a wrong expectation. Only the history checker also demands that the missing row may have been empty. |

@@ -26,16 +26,12 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 - Until a split workspace's home announces a change of plan that has waited since 0.6.0, its other ranges may admit work under the former plan.
 - A new anchor just before a period ends may miss what a split workspace spends of the old limit's next period.
 - After a change of softness, a refund of the day before was once missing from a subject's `refunded`.
-- A soft limit's `held` once read 2 when its holds added up to 2^64 + 2.
 - During an upgrade from 0.6.0, a PUT through a new node still dropped a `rollover` that it left out.
 - A limit that is added or deleted in a key's own millisecond may miss that key's refund.
 - After a limit is replaced, a refund's room may go to the old one.
 - A limit for each subject that is replaced and resumed in over 40 periods with no reset may forget idle users' oldest usage.
 - Late reports that meet over a thousand new limits may cost a subject with a full row some of its counters.
-- A subject's key that was refused as `busy` may give `mismatch` to another subject, though nothing was decided.
-- Two PUTs under one key replay if they differ only in whether a default is spelt out.
 - Until an upgrade from 0.6.0 has ended, a late report may still bill an expired hold that was released.
-- The replayed answer to a plan's PUT shows defaults for the omitted fields if the plan has changed since.
 
 ### Restores
 
@@ -84,7 +80,7 @@ A seed repeats its run only on the build that found it.
 ## Memory
 
 - A node with four lanes that restarted with too little index memory took 11% more than that bound in one run, and kept it in another. ([story](bugs/lanes-pass-the-index-memory.md))
-- An ended hold with a subject keeps its memory until its time to live is over, if one message is lost or its reserve is resent.
+- An ended hold with a subject keeps its memory until its time to live is over, if one message is lost. ([story](bugs/released-holds-of-subjects-block-reserves.md))
 - A read of history has no bound in bytes.
 
 ## Results that the manual only warns of

@@ -19,6 +19,7 @@ The directory's changes have no turns, since nobody changes one token several ti
 
 **Tests.** In `LateChangeTest`: `aFarCallerGetsATurnBesideANearOneThatKeepsChanging`, `aTurnThatIsNotTakenEndsAndLetsNoOvertakenChangeIn` and `changesThatWereHeldUpTogetherKeepNoTurn`.
 
-**What is left.** One turn is kept for a limit, and only against callers at under half the round trip. A tester and a checker, both models, starved a far caller beside farther ones, and beside one nearly as far that overlapped its changes.
-A leader knows a caller only by its ticket's age. A bound nearer to the far caller's age would refuse that caller itself whenever its delay varies, and would still let in those just beyond the bound.
+**Callers that are nearly as far.** A model later fixed this case. A success of a slightly younger ticket used to erase the far caller's loss. Now the leader notes that age, and if the far caller loses again, its turn refuses all tickets below the middle of the two. The test passes with rivals at 210, 250 and 390 ms.
+
+**What is left.** One turn is kept for a limit, and farther callers take it. Beside a near caller and two at 400 and 1,000 ms, one at 150 ms made no change in 30 s: `eachOfSeveralFarCallersGetsATurnBesideANearOne` is expected to fail.
 A whole fix needs a ticket's request to name its limit and caller, which changes the protocol. This was reasoned, and not built. Each refusal says that a later change came first, and changes nothing; `status` is silent, since the range is well.

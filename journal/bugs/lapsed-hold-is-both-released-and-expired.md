@@ -6,7 +6,7 @@
 
 **Cause.** Clients of 0.6.0 [record their work only on `released`](old-client-drops-bill-after-lapsed-release.md). The audit accepted that answer only if another had shown the expiry.
 
-**Fix.** The audit now accepts it either way. **The answers still differ**, since each way to make them agree does more harm:
+**First attempt.** The audit was loosened, since each way to make all answers agree does more harm:
 
 | Way | Harm |
 |---|---|
@@ -14,6 +14,8 @@
 | The conflict names no end, or the answer is `not_found`. | Their Python and TypeScript scopes do not record the work once a try has timed out, and that is how holds usually lapse. |
 | Look-ups say `released` after the release. | A hold would show two ends in turn, even to callers that never report. Both the audit and the history check count that as a violation. |
 
-**Cost.** None.
+**Fix.** The leader's conflict says `expired`, and the audit is strict again. A node changes that to `released` only for a caller that may be a client of 0.6.0. In the binary protocol that is one of version 3. Over HTTP it is a report with `first_sent_at` and no call number, since nothing else marks those clients.
 
-**Tests.** `AuditTest.aReportMayConflictWithAReleaseThatCameAfterTheExpiry`. `ReportTest.aReportAndALookupNameTheSameEndOfALapsedHold` is expected to fail.
+**Cost.** The protocol has version 4. A program of your own that sends such reports still hears `released`.
+
+**Tests.** `ReportTest.aReportAndALookupNameTheSameEndOfALapsedHold`, `FramesTest.onlyAClientOfRelease06HearsThatALapsedHoldWasReleased` and `AuditTest.thatConflictMayNotCallTheHoldReleased`.

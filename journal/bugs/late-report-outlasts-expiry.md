@@ -1,8 +1,8 @@
 # A late copy of a report keeps its hold open
 
-**Found by** a model, a tester of 0.6.0. **It is still open.**
+**Found by** a model, a tester of 0.6.0.
 
-**How it shows.** A report's first try is delayed by 6 s, and its second is answered. The first then extends the hold again, so a charge that fits is denied after the answered expiry. No amount is wrong, and only a hold that nobody ends is affected.
+**How it showed.** A report's first try is delayed by 6 s, and its second is answered. The first then extends the hold again, so a charge that fits is denied after the answered expiry. No amount is wrong, and only a hold that nobody ends is affected.
 
 **Cause.** A report counts its time to live from its arrival. So does an extension that an HTTP caller sends again.
 
@@ -16,6 +16,10 @@
 | Count from the client's estimate of the cluster's time | After the caller's machine is suspended, the estimate is too early and shortens the hold |
 | Read the leader's time first, as Java's `extend` does | It is exact. But it doubles a stream's round trips and log entries, and needs new HTTP fields that nodes of 0.6.0 refuse |
 
-The last is the one to build, in a release that may change the HTTP API.
+**Fix.** A sender numbers its calls in the order in which they begin (`CallNumber`). From format 7 a hold keeps each sender's highest number and the time from which that counted (`Renewals`). A call with that number or a lower one had begun by then, so it counts from then. No caller's clock is trusted, and no round trip is added. The numbers travel in a header, which nodes of 0.6.0 ignore, and a node numbers the reports that it forwards for other callers.
 
-**Test.** `testing/known-issues/cases/late-report-outlasts-expiry.py`, which is expected to fail.
+**Wrong guesses.** I first meant to number HTTP requests, but a copy to a second node would then look like a later call. My first draft also ignored the time that an extension had read, and kept only one sender.
+
+**Cost.** About 14 bytes in a hold for each of at most eight senders. A report that meets a leader of 0.6.0 takes two attempts. A copy still extends its hold if it has no number, if eight other senders came between, or before the upgrade has ended. Two clones of one running process must not share a hold, since they share a series.
+
+**Tests.** Three cases in `LateExtensionTest`. The script that showed it on real processes now ends with nothing held, and the charge allowed.

@@ -16,7 +16,7 @@
 | The hold leaves the deleted limit. | A claim that settles one line. Refunds, restores and the audits find a key's limits by its time, so its record must list them instead. |
 | The deleted limit's cap rises. | Budget that neither its size nor a grant pays, which wallets and the audits rule out. |
 
-The second gives the right bill. Until then, raise such a limit in place of deleting it.
+No fix keeps all the promises. Take a deleted limit of 100, and a hold that grows to 500 and commits 500. The limit must count all 500, since a commit is settled on the limits that admitted it. At most 100 may be `used` (P5), and none may be overage, since work within a hold always fits. Only the refusal of the growth breaks none of the three. Raise such a limit before you delete it.
 
 **Cost.** None.
 
