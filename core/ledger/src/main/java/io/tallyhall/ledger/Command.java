@@ -1,5 +1,6 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Position;
@@ -9,6 +10,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.HolderName;
+import io.tallyhall.ledger.budget.Overruns;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.budget.Use;
@@ -312,8 +314,18 @@ public sealed interface Command {
     }
   }
 
-  /** Stores one of a limit's periods. Home's leader works it out, and the holders copy home's. */
-  record Open(Position home, String workspace, int limit, Period period) implements OnLimits {}
+  /**
+   * Stores one of a limit's periods. Home's leader works it out, and the holders copy home's.
+   *
+   * @param keptAtHomeFromMs a holder keeps the periods since then, from cluster format 7
+   */
+  record Open(Position home, String workspace, int limit, Period period, long keptAtHomeFromMs)
+      implements OnLimits {
+
+    public Open(Position home, String workspace, int limit, Period period) {
+      this(home, workspace, limit, period, Answer.NEVER);
+    }
+  }
 
   /** A holder takes on home's limit set. */
   record Adopt(Position home, String workspace, LimitSet limitSet) implements OnLimits {}
@@ -348,6 +360,9 @@ public sealed interface Command {
 
   /** Home learns from a census that the holders' overage comes to at least {@code overage}. */
   record Owe(Position home, String workspace, Units overage) implements OfEscrow {}
+
+  /** Home learns from a census what the holds have overrun. From cluster format 7. */
+  record Expect(Position home, String workspace, Overruns overruns) implements OfEscrow {}
 
   /** The debit of a transfer: up to {@code units}, as far as they are free. */
   record Give(Position home, String workspace, HolderName peer, Units units) implements OfEscrow {}

@@ -43,10 +43,11 @@ public final class CommandCodec {
           GRANT,
           GRANT_CREDIT,
           OPEN,
+          OPEN_KEEPING,
           ADOPT,
           SETTLE ->
           LimitCommandCodec.read(tag, at, in);
-      case ROUND, JUDGE, COPY, OWE, GIVE, RECEIVE -> EscrowCommandCodec.read(tag, at, in);
+      case ROUND, JUDGE, COPY, OWE, EXPECT, GIVE, RECEIVE -> EscrowCommandCodec.read(tag, at, in);
       case BIND, UNPIN, UNPIN_ENDED, TIDY, OVERRIDE -> SubjectCommandCodec.read(tag, at, in);
       case CHANGE_WORKSPACE -> WorkspaceCommand.read(at, in);
       case CHANGE_PLAN -> new PlanCommand.Asked(PlanChange.read(in));

@@ -7,6 +7,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.HolderName;
+import io.tallyhall.ledger.budget.Overruns;
 import io.tallyhall.ledger.budget.TransferTotals;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.claims.Claim;
@@ -31,6 +32,7 @@ final class EscrowCommandCodec {
       case Command.Copy copy ->
           start(Tag.COPY, copy, out).varint(copy.first()).list(copy.verdicts(), Verdict::write);
       case Command.Owe owe -> owe.overage().write(start(Tag.OWE, owe, out));
+      case Command.Expect expect -> expect.overruns().write(start(Tag.EXPECT, expect, out));
       case Command.Give give -> {
         give.peer().write(start(Tag.GIVE, give, out));
         give.units().write(out);
@@ -59,6 +61,7 @@ final class EscrowCommandCodec {
               DenialGrounds.read(in));
       case COPY -> new Command.Copy(at, in.string(), in.varint(), in.list(Verdict::read));
       case OWE -> new Command.Owe(at, in.string(), Units.read(in));
+      case EXPECT -> new Command.Expect(at, in.string(), Overruns.read(in));
       case GIVE -> new Command.Give(at, in.string(), HolderName.read(in), Units.read(in));
       case RECEIVE ->
           new Command.Receive(

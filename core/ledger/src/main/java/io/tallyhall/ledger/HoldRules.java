@@ -177,7 +177,9 @@ final class HoldRules {
       return Outcome.Plain.NOT_GROWN;
     }
     Ask ask = hold.askToGrow(size);
-    if (!prepare(account, ask, proof)) {
+    if (turns(account).overtakesAHold(ledger.timeMs())) {
+      return Outcome.Plain.UNSETTLED;
+    } else if (!prepare(account, ask, proof)) {
       return Outcome.Plain.SHORT;
     }
     PartyBudgets own = budgetsOf(account, hold);
@@ -212,7 +214,7 @@ final class HoldRules {
   }
 
   private HoldTurns turns(Account account) {
-    return new HoldTurns(holds, account, ledger.timeMs());
+    return new HoldTurns(ledger, account, ledger.timeMs());
   }
 
   private PartyBudgets budgetsOf(Account account, HoldTerms hold) {

@@ -1,24 +1,32 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.ledger.budget.Evidence;
+import io.tallyhall.ledger.budget.WalletRoute;
 import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.limits.Cost;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps ends of holds, and refunds, behind the events that were due before them. Only home knows
- * those, so it judges every end that may have one in its way.
+ * Keeps calls and ends of holds behind the events and the other ends that were due before them.
+ * Only home knows the events, so it judges every end that may have one in its way.
  */
-public record HoldTurns(Holds holds, Account account, long nowMs) {
+public record HoldTurns(Ledger ledger, Account account, long nowMs) {
+
+  /** Whether something of that instant must wait for a hold of this range that expired earlier. */
+  boolean overtakesAHold(long atMs) {
+    return ledger.usesFormat7()
+        && holds().hasOverdue(account.slot(), atMs)
+        && ((!account.isShared() && account.limitSet().hasWallets())
+            || holds().overrunning().hasOverdue(account.slot(), atMs));
+  }
+
   /** The hold's end, with its instant. */
   Ask askToEnd(HoldTerms hold, @Nullable Cost work) {
     Ask ask = hold.askToEnd(work);
-    return account.keepsOrder() ? ask.endingAt(holds.endOf(hold, nowMs)) : ask;
+    return account.keepsOrder() ? ask.endingAt(holds().endOf(hold, nowMs)) : ask;
   }
 
   /** In a split workspace: whether the hold may end only by a claim. */
@@ -36,21 +44,19 @@ public record HoldTurns(Holds holds, Account account, long nowMs) {
 
   /** Whether the hold's end must wait at its holder. */
   public boolean mustWait(HoldTerms hold, @Nullable Cost work) {
-    if (!account.keepsOrder()) {
+    if (overtakesAHold(Math.min(nowMs, holds().endOf(hold, nowMs))) && !needsAClaim(hold)) {
+      return true;
+    } else if (!account.keepsOrder()) {
       return false;
     } else if (account.isShared()) {
       return lacksItsPartysLimits(hold);
     }
-    Ask end = askToEnd(hold, work);
-    return followsAnEvent(end, end.timeMs(), end.endsByMs() - 1)
-        || awaitsItsWallet(end)
-        || (end.endsByMs() <= nowMs
-            && followsAnotherHold(end, _ -> holds.hasOverdue(hold.position(), end.endsByMs())));
+    return awaitsAnEvent(hold, work);
   }
 
   /** The holder judges a subject or member itself, so it must have heard of an earlier change. */
   private boolean lacksItsPartysLimits(HoldTerms hold) {
-    return account.changeDueAtMs() < holds.endOf(hold, nowMs)
+    return account.changeDueAtMs() < holds().endOf(hold, nowMs)
         && account.limitSet().hasUnpooled()
         && !Details.partyOf(hold.details()).isNone();
   }
@@ -62,8 +68,10 @@ public record HoldTurns(Holds holds, Account account, long nowMs) {
   }
 
   /** At home: whether the claim must be put off. */
-  boolean mustWait(Claim claim, Evidence evidence) {
-    if (!account.keepsOrder()) {
+  boolean mustWait(Claim claim, DenialGrounds grounds) {
+    if (claim.kind() != Claim.Kind.SETTLEMENT && overtakesAHold(nowMs)) {
+      return true;
+    } else if (!account.keepsOrder()) {
       return false;
     } else if (claim.refund() != null) {
       return followsAnEvent(claim, claim.refund().billedAtMs(), claim.timeMs());
@@ -71,11 +79,14 @@ public record HoldTurns(Holds holds, Account account, long nowMs) {
       return false;
     }
     return followsAnEvent(claim, claim.timeMs(), claim.endsByMs() - 1)
-        || (account.isShared()
-            && claim.endsByMs() <= nowMs - Holds.GRACE_MS
-            && followsAnotherHold(
-                claim,
-                rival -> !account.knowsUsage(rival.limit(), rival.periodStartMs(), evidence)));
+        || (account.isShared() && !grounds.followEarlierHolds() && hasRivals(claim));
+  }
+
+  /** At home: whether a claim that fits must be put off all the same. */
+  boolean mayOvertakeAnOverrun(Claim claim, DenialGrounds grounds) {
+    return !grounds.followEarlierHolds()
+        && claim.meetsOverruns(account)
+        && !(account.keepsOrder() ? claim.onlyFrees(account) : claim.isACoveredEnd(account));
   }
 
   private boolean followsAnEvent(Needs needs, long afterMs, long throughMs) {
@@ -87,16 +98,20 @@ public record HoldTurns(Holds holds, Account account, long nowMs) {
     return false;
   }
 
-  /**
-   * Within an open span the order of ends changes no total, since what they free repays overage.
-   * Otherwise it decides which hold gets the credit.
-   */
-  private boolean followsAnotherHold(Needs end, Predicate<Budget> mayHaveAnEarlierEnd) {
-    for (int line = 0; account.limitSet().hasWallets() && line < end.lineCount(); line++) {
-      if (account.order().rivalsOf(end.limit(line)).stream().anyMatch(mayHaveAnEarlierEnd)) {
+  /** An end in the open span that comes on time is like any new call, which has none. */
+  private boolean hasRivals(Claim end) {
+    boolean isLate = end.endsByMs() <= nowMs - Holds.GRACE_MS;
+    for (int line = 0; line < end.lineCount(); line++) {
+      boolean overruns = end.asked(account, line) > end.held(account, line);
+      if ((isLate || end.route(account, line, nowMs) == WalletRoute.BY_WALLET)
+          && !account.order().rivalsOf(end.limit(line), overruns).isEmpty()) {
         return true;
       }
     }
     return false;
+  }
+
+  private Holds holds() {
+    return ledger.holds();
   }
 }

@@ -2,6 +2,7 @@ package io.tallyhall.ledger;
 
 import static io.tallyhall.ledger.CommandCodec.start;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Position;
@@ -19,8 +20,12 @@ final class LimitCommandCodec {
   static void write(Command.OnLimits command, ByteWriter out) {
     switch (command) {
       case Command.Change change -> writeChange(change, out);
-      case Command.Open open ->
+      case Command.Open open when open.keptAtHomeFromMs() == Answer.NEVER ->
           open.period().write(start(Tag.OPEN, open, out).varint(open.limit()));
+      case Command.Open open -> {
+        open.period().write(start(Tag.OPEN_KEEPING, open, out).varint(open.limit()));
+        out.varint(open.keptAtHomeFromMs());
+      }
       case Command.Adopt adopt -> adopt.limitSet().write(start(Tag.ADOPT, adopt, out));
       case Command.Settle settle -> start(Tag.SETTLE, settle, out).varint(settle.limitSetVersion());
     }
@@ -37,8 +42,13 @@ final class LimitCommandCodec {
         yield new Command.Change(
             at, put.omitting(Omitted.read(in)), period, in.optional(LimitSpec::read), false);
       }
-      case OPEN ->
-          new Command.Open(at, in.string(), in.upTo(LimitSet.MAX_LIMITS_EVER), Period.read(in));
+      case OPEN, OPEN_KEEPING ->
+          new Command.Open(
+              at,
+              in.string(),
+              in.upTo(LimitSet.MAX_LIMITS_EVER),
+              Period.read(in),
+              tag == Tag.OPEN ? Answer.NEVER : in.varint());
       case DELETE, VERSION_1_DELETE ->
           new Command.Change(
               at,

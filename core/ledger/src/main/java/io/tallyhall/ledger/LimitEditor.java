@@ -32,9 +32,11 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
   /**
    * Replaces any other limit of its name. Holders adopt whole limit sets, so none is without both.
    *
-   * @param predecessor the limit whose current period it goes on from. Home must know that usage.
+   * @param latestAlike the limit whose current period it goes on from. Home must know that usage.
    */
-  Limit put(PlanLimit put, Period current, @Nullable Limit predecessor) {
+  Limit put(PlanLimit put, Period current, @Nullable Limit latestAlike) {
+    Limit predecessor =
+        latestAlike == null || wentInAnEarlierPeriod(latestAlike) ? null : latestAlike;
     Limit limit =
         account.limitSet().afterPut(put, ChangeRule.of(ledger.usesFormat7()), ledger.timeMs());
     Limit live = account.limitSet().live(put.name());
@@ -61,6 +63,12 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
       AlertRules.watchFrom(account, limit, ledger.timeMs());
     }
     return limit;
+  }
+
+  private boolean wentInAnEarlierPeriod(Limit limit) {
+    return ledger.usesFormat7()
+        && limit.liveUntilMs() < account.preview(limit.id(), ledger.timeMs()).period().startMs()
+        && !limit.spec().isEndless();
   }
 
   /** Returns the keeper of the limit's wallet if it has one, which has yet to set its caps. */

@@ -52,6 +52,10 @@ record SubjectChanges(Ledger ledger) {
     if (limitSet == null) {
       ledger.subjects().drop(row);
     } else {
+      if (ledger.usesFormat7()) {
+        // A counter that moves on is first repaid by its own size, which may be an ended override.
+        row.follow(limitSet);
+      }
       row.dropEndedOverrides(limitSet, ledger.timeMs(), ChangeRule.of(ledger.usesFormat7()));
       ledger.subjects().store(row, limitSet, ledger);
     }
@@ -61,7 +65,9 @@ record SubjectChanges(Ledger ledger) {
     SetOverride request = resize.request();
     Account account = ledger.accounts().find(resize.position(), request.workspace());
     Limit limit = account == null ? null : account.limitSet().live(request.name());
-    if (limit != null && limit.id() != resize.limit()) {
+    if (account != null && account.changeDueAtMs() <= ledger.timeMs()) {
+      return Outcome.Plain.SHORT;
+    } else if (limit != null && limit.id() != resize.limit()) {
       return Outcome.Plain.NO_PERIOD;
     }
     Answer answer =

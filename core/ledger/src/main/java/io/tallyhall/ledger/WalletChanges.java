@@ -58,6 +58,9 @@ record WalletChanges(Ledger ledger, Account home) {
   }
 
   private boolean prepare(String name, Predicate<Limit> needing) {
+    if (new HoldTurns(ledger, home, ledger.timeMs()).overtakesAHold(ledger.timeMs())) {
+      return false;
+    }
     return !ledger.usesFormat7()
         || opener().prepare(name, needing, home.isShared() ? 0 : throughMs(ledger.timeMs()));
   }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random histories get the same answers, bills and balances from the ledger as from the reference.
@@ -49,14 +48,6 @@ class AgainstReferenceTest {
   }
 
   @Test
-  void aWorkspacesOwnLimitsAgree() {
-    compare(EnumSet.complementOf(ingredients("SUBJECTS EARLY_CALLS SAME_MILLISECOND")));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the wrong bills among the known issues",
-      withExceptions = AssertionError.class)
   void theFullMixAgrees() {
     compare(EnumSet.allOf(Ingredient.class));
   }

@@ -34,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Events that come due in an outage apply in the order of their instants, each as of its own. */
 class DueOrderTest {
@@ -161,6 +162,48 @@ class DueOrderTest {
     split(ways);
     beDownUntil(START_MS + 7_000 * MINUTE_MS);
     assertThat(left()).isEqualTo(Map.of("rollover", 7_000L));
+  }
+
+  @Test
+  void coveredStreamsEndTogetherBesideAHoldOfAnEarlierSpan() {
+    begin("plain", 4);
+    decided(rig, Decide.reserve(SHOP, "earlier", tokens(10), 9 * HOUR_MS));
+    grant("paid", 1_000, Answer.NEVER);
+    for (int i = 0; i < 300; i++) {
+      stream(rig.keyIn(i % 4), 2, 1, START_MS + MINUTE_MS + i * 1_000L);
+    }
+    int entriesBefore = rig.entriesLogged;
+    beDownUntil(START_MS + 10 * MINUTE_MS);
+    assertThat(rowAt(START_MS)).extracting("used", "held").containsExactly(300L, 10L);
+    assertThat(rig.entriesLogged - entriesBefore).isLessThan(300);
+  }
+
+  @Test
+  void whileARangeIsAwayOnlyWhatItsStreamsMayNeedIsBusy() {
+    begin("plain", 4);
+    stream(rig.keyIn(3), 10, 260, START_MS + MINUTE_MS);
+    rig.ranges.getLast().frozen = true;
+    rig.skipTo(START_MS + 2 * MINUTE_MS);
+    rig.ranges.getFirst().changeLeader(true);
+
+    assertThat(rig.charge(rig.keyIn(0), 300).status()).isEqualTo(Status.ALLOWED);
+    assertThat(rig.charge(rig.keyIn(0), 300).status()).isEqualTo(Status.BUSY);
+
+    rig.ranges.getLast().frozen = false;
+    assertThat(rowAt(START_MS)).extracting("used", "overage").containsExactly(560L, 0L);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void noCallOvertakesWorkThatWasReportedOutOfHomesReach() {
+    begin("plain", 4);
+    rig.delivers = _ -> false;
+    stream(rig.keyIn(3), 10, 800, START_MS + MINUTE_MS);
+    rig.skipTo(START_MS + 2 * MINUTE_MS);
+    rig.charge(rig.keyIn(0), 300);
+    rig.delivers = _ -> true;
+    rig.passWithoutRest(3_000);
+    assertThat(rowAt(START_MS).overage()).isZero();
   }
 
   @Test

@@ -138,6 +138,33 @@ class FarHoldersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {10, 20, 40, 60})
+  void aStreamOfGrantsKeepsNoFarKeyOut(long delayMs) {
+    PlansTest.decided(rig, new Request.Grant(SHOP, "tokens", "first", HOLD));
+    // A claim waits for its holder's log, so the answer to a census gets home before it.
+    List<Rig.SentMessage> inTheLog = new ArrayList<>();
+    delay(delayMs, message -> concerns(2, message));
+    Predicate<Rig.SentMessage> slowly = rig.delivers;
+    rig.delivers =
+        message -> isClaimsOf(2, message) ? !inTheLog.add(message) : slowly.test(message);
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int i = 0; i < 250; i++) {
+      List<Answer> grant = rig.send(new Request.Grant(SHOP, "tokens", "top-up" + i, 1));
+      if (i % 10 == 9 && 30 < i && i < 180) {
+        calls.addAll(List.of(grant, rig.send(Decide.charge(SHOP, rig.keyIn(2), tokens(1)))));
+      }
+      List<Rig.SentMessage> logged = List.copyOf(inTheLog);
+      inTheLog.clear();
+      pass(10);
+      logged.forEach(claims -> delayed.add(new Delayed(rig.millis() + delayMs + 10, claims)));
+    }
+
+    assertThat(calls.stream().flatMap(List::stream).map(Answer::status))
+        .hasSize(30)
+        .containsOnly(Status.GRANTED, Status.ALLOWED);
+  }
+
   private void start(Request request, long deadlineNanos, List<Answer> answers) {
     rig.service.attempt(RangeAttempt.of(request, request.position(), deadlineNanos, answers::add));
   }

@@ -20,7 +20,6 @@ class ReferenceStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aSplitWorkspacesHoldsEndInOrderAfterAnOutage() {
     assertAgrees(
         """
@@ -37,7 +36,6 @@ class ReferenceStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aChargeRightAfterAnOutageWaitsForExpiredHolds() {
     assertAgrees(
         """
@@ -188,6 +186,256 @@ class ReferenceStoriesTest {
         charge k9 400
         report k7 400 final
         refund k7
+        """);
+  }
+
+  @Test
+  void aRecordRightAfterAnOutageWaitsForAnotherRangesHold() {
+    assertAgrees(
+        """
+        change to plan [tokens 490/1h]
+        SPLIT
+        reserve k1 80 until 00:30
+        report k1 580
+        wait until 00:40, DOWN
+        EARLY
+        record k2 50
+        record k3 50
+        """);
+  }
+
+  @Test
+  void aTakeBackRightAfterAnOutageWaitsForExpiredHolds() {
+    assertAgrees(
+        """
+        change to plan [tokens 600/1h]
+        reserve k1 300 until 00:10
+        report k1 800
+        record k2 200
+        grant g1 300
+        wait until 00:20, DOWN
+        EARLY
+        take back g1
+        """);
+  }
+
+  @Test
+  void anEndedOverrideKeptTheSuccessorsSizeFromItsOverage() {
+    assertAgrees(
+        """
+        change to plan [users 1450/1h each]
+        override users for bob with 270
+        record k 900 by bob
+        change to anchor 23:10
+        delete users
+        put users 740/1h each
+        """);
+  }
+
+  @Test
+  void aReplacementsSizeRepaysNoOverageOfTheLimitThatComesBack() {
+    assertAgrees(
+        """
+        change to plan [users 600 for life each soft]
+        charge k6 800 by ann
+        change to plan [users 200 for life each soft] from 06:00
+        replace users 2000 for life each
+        wait until 06:00
+        """);
+  }
+
+  @Test
+  void aLimitThatWentInAnEarlierPeriodSharesNothing() {
+    assertAgrees(
+        """
+        change to plan [users 1400/1h each soft]
+        delete the workspace
+        wait until 02:00
+        change to plan [users 1600/1h each]
+        reserve k4 400 by bob until 02:50
+        replace users 300/1h each soft
+        """);
+  }
+
+  @Test
+  void anOverrideKeepsAReturningLimitsSizesFromItsOverage() {
+    assertAgrees(
+        """
+        change to plan [users 400 for life each]
+        record k 600 by ann
+        replace users 1900 for life each soft
+        override users for ann with 200
+        replace users 1700 for life each
+        put users 1400 for life each
+        """);
+  }
+
+  @Test
+  void aDeletedLimitsOverrideStillSizesItsCounter() {
+    assertAgrees(
+        """
+        change to plan [users 1600 for life each soft]
+        override users for bob with 500
+        record k7 600 by bob
+        charge k9 300 by bob
+        delete users
+        change to plan [users 800 for life each]
+        """);
+  }
+
+  @Test
+  void anOverrideWaitsForAChangeThatIsDue() {
+    assertAgrees(
+        """
+        change to plan [users 1300/1h each]
+        SPLIT
+        change to plan [tokens 600/2h] from 00:40
+        wait until 01:10, HOME_AWAY
+        EARLY
+        override users for ann with 0
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void softWorkWaitsForAnotherRangesUnusedHold() {
+    assertAgrees(
+        """
+        change to plan [users 1300/1h each]
+        replace tokens 900 for life soft
+        reserve k2 200 by bob until 02:10
+        grant g4 100
+        grant g5 600 expires 02:00
+        reserve k14 800 by ann until 03:00
+        SPLIT
+        PAUSE
+        wait until 02:10, HOME_AWAY
+        EARLY
+        charge k17 400 by ann
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aSubjectsTwoCountersAreRepaidAsOne() {
+    assertAgrees(
+        """
+        change to plan [users 800 for life each soft]
+        record k1 1100 by ann
+        replace users 1200 for life each
+        record k2 700 by ann
+        change to plan [users 1400 for life each soft]
+        replace users 1000 for life each
+        """);
+  }
+
+  @Test
+  void aGrantThatARaiseFreesPaysTheOldestDebt() {
+    assertAgrees(
+        """
+        change to plan [tokens 300/2h]
+        grant g2 100 expires never
+        reserve k1 100 until 00:30
+        change to plan [tokens 0/2h soft]
+        charge k7 200
+        grant g3 100 expires 01:00
+        record k9 200
+        commit k1 400
+        put tokens 500/2h soft
+        """);
+  }
+
+  @Test
+  void whatAHoldFreesGoesToAnOlderPeriodFirst() {
+    assertAgrees(
+        """
+        change to plan [cap 1000/1h soft]
+        reserve k1 80 until 00:10
+        change to plan [cap 1000/1h]
+        report k1 780
+        reserve k2 440 until 00:40
+        grant g3 320 on cap expires never
+        reserve k5 20 until 00:59:55
+        commit k5 810
+        wait until 01:00
+        """);
+  }
+
+  @Test
+  void aSoftLimitThatComesBackCutsTheSizeThatItShares() {
+    assertAgrees(
+        """
+        change to plan [cap 440/1h soft]
+        charge k1 360
+        grant g1 140 on cap expires 00:20
+        reserve k2 170 until 01:00
+        replace cap 1450/1h
+        change to plan [cap 570/1h soft]
+        record k5 220
+        """);
+  }
+
+  @Test
+  void aSubjectsHoldsCountedAgainstAFormerHardSize() {
+    assertAgrees(
+        """
+        change to plan [users 1300/1h each]
+        record k4 300 by bob
+        reserve k7 300 by bob until 02:00
+        change to plan [users 500/1h each soft]
+        record k9 800 by bob
+        change to plan [users 1300/1h each]
+        change to plan [users 1000/1h each soft]
+        """);
+  }
+
+  @Test
+  void aSubjectsCountersMoveOnInOrder() {
+    assertAgrees(
+        """
+        change to plan [users 1670/1h each]
+        record k1 490 by bob
+        record k4 60 by bob
+        replace users 610/1h each soft
+        record k5 660 by bob
+        change to anchor 00:00 from 00:20
+        change to plan [users 1160/1h each]
+        wait until 00:20
+        """);
+  }
+
+  @Test
+  void aReadWaitsOnlyForTheHoldThatHasExpired() {
+    assertAgrees(
+        """
+        change to plan [tokens 500/2h]
+        SPLIT
+        replace users 1300/1h each soft
+        reserve k2 400 by bob until 00:10
+        reserve k4 100 by bob until 00:59:55
+        report k4 300
+        wait until 00:10, LAST_RANGE_AWAY
+        """);
+  }
+
+  @Test
+  void aHoldThatEndsOnTimeWaitsForAnEarlierOneOfARangeThatIsAway() {
+    assertAgrees(
+        """
+        change to plan [tokens 0 for life soft]
+        SPLIT
+        grant g2 800
+        grant g3 300
+        reserve k5 400 by ann until 02:10
+        grant g5 500 expires never
+        change to plan [tokens 0 for life]
+        reserve k10 500 by bob until 01:50
+        wait until 01:40
+        reserve k12 600 by ann until 02:30
+        grant g9 300
+        charge k18 300 by ann
+        commit k12 800
+        wait until 03:40, LAST_RANGE_AWAY
         """);
   }
 }

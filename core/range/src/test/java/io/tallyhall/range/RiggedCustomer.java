@@ -25,6 +25,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.ledger.Holds;
 import io.tallyhall.range.reference.Figures;
 import io.tallyhall.range.reference.Histories;
 import io.tallyhall.range.reference.Step;
@@ -272,7 +273,9 @@ final class RiggedCustomer {
     switch (health) {
       case UP -> passThroughEachInstant(untilMs);
       case DOWN -> {
-        rig.skipTo(lastInstantAt(untilMs));
+        // A hold may count for a moment after its expiry, so a call then would race with its end.
+        long lastMs = lastInstantAt(untilMs);
+        rig.skipTo(lastMs + (holdEnds.contains(lastMs) ? Holds.GRACE_MS + 1 : 0));
         rig.ranges.forEach(range -> range.changeLeader(true));
       }
       case HOME_AWAY, LAST_RANGE_AWAY -> {

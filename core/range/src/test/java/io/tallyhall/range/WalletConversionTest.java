@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Accounts that cluster format 6 has made become wallets with the same bills and balances. */
 class WalletConversionTest {
@@ -144,6 +145,30 @@ class WalletConversionTest {
     assertThat(rig.usage().limit()).isEqualTo(limit);
     rig.skipTo(Rig.START_MS + 25 * HOUR_MS);
     assertThat(left()).isEqualTo(Map.of("rollover", 400L));
+  }
+
+  @Test
+  void aChangeThatIsUndoneAfterTheUpgradeCountsEarlierWorkOnce() {
+    PlansTest.put(rig, EDIT.onPlan("saving"));
+    rig.charge("before", 300);
+    PlansTest.put(rig, EDIT.onPlan("soft"));
+
+    assertConvertsUnchanged();
+    PlansTest.put(rig, EDIT.onPlan("saving"));
+
+    assertThat(rig.usage().remaining()).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aHoldOfALimitReplacedBeforeTheUpgradeFreesItsSuccessorsRoom() {
+    rig.reserve("held", 150, TTL_MS);
+    PlansTest.put(rig, EDIT.onPlan("soft"));
+    assertConvertsUnchanged();
+
+    decided(rig, Decide.release(SHOP, "held"));
+
+    assertThat(rig.usage().remaining()).isEqualTo(200);
   }
 
   private void takeStep(SplittableRandom random, int step, List<Object> story) {

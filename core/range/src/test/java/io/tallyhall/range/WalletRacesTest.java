@@ -17,12 +17,14 @@ import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,9 @@ class WalletRacesTest {
   /** If so, only credit that never expires pays, and every unit of it can be accounted for. */
   private boolean isPrepaid;
 
+  /** If so, amounts reach the greatest, there are two meters, and the clock also steps back. */
+  private boolean isExtreme;
+
   static IntStream seeds() {
     return IntStream.range(Integer.getInteger("firstSeed", 0), Integer.getInteger("seeds", 150));
   }
@@ -53,13 +58,32 @@ class WalletRacesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void allWorkIsBilledOnceAndAllCreditIsAccountedFor(int seed) {
+    race(seed);
+    assertAccountedFor();
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noExtremeCallOrUnevenClockStopsAReplica(int seed) {
+    isExtreme = true;
+    race(seed);
+    decided(new Request.ReadUsage(SHOP, null, true));
+    rig.assertSound();
+  }
+
+  private void race(int seed) {
     random = new SplittableRandom(seed);
     isPrepaid = seed % 3 == 0;
     rig = new Rig(seed % 3 == 1 ? 6 : 7);
     List<LimitSpec> specs = List.of(HARD, HARD.withRollover(900), HARD.withSoft(true));
     for (int i = 0; i < 6; i++) {
-      var limit = new PlanLimit(LIMIT, specs.get(i % 3), isPrepaid ? 0 : random.nextLong(1_500));
-      decided(PlanChange.put(Plan.of("plan" + i, limit), false, 0));
+      var limit = new PlanLimit(LIMIT, specs.get(i % 3), isPrepaid ? 0 : amount(0, 1_500));
+      Plan plan =
+          isExtreme
+              ? Plan.of("plan" + i, limit, anyLimit("cap", LIMIT), anyLimit("images", "images"))
+              : Plan.of("plan" + i, limit);
+      decided(PlanChange.put(plan, false, 0));
     }
     decided(WorkspaceChange.put(SHOP, EDIT.onPlan("plan0"), 0));
     rig.delivers = _ -> random.nextInt(10) > 0;
@@ -73,14 +97,35 @@ class WalletRacesTest {
     rig.passWithoutRest(5_000);
     rig.skipTo(rig.millis() + 3 * MINUTE_MS);
     rig.passWithoutRest(5_000);
+  }
 
-    assertAccountedFor();
-    rig.assertSound();
+  private PlanLimit anyLimit(String name, String meter) {
+    LimitSpec spec =
+        random.nextInt(4) == 0
+            ? LimitSpec.of(meter, PeriodKind.LIFETIME)
+            : LimitSpec.of(meter, PeriodKind.MINUTE).withRollover(amount(0, 900));
+    return new PlanLimit(name, spec.withSoft(random.nextBoolean()), amount(0, 1_500));
+  }
+
+  private long amount(long least, long usualBound) {
+    return switch (isExtreme ? random.nextInt(10) : -1) {
+      case 0 -> least;
+      case 1 -> Rules.MAX_AMOUNT - random.nextInt(3);
+      case 2, 3 -> Rules.MAX_AMOUNT / random.nextInt(2, 6);
+      default -> random.nextLong(least, usualBound);
+    };
+  }
+
+  private String someName() {
+    return isExtreme ? List.of(LIMIT, "cap", "images").get(random.nextInt(3)) : LIMIT;
   }
 
   private Request randomCall(String key) {
     String earlier = keys.get(Math.max(0, keys.size() - 1 - random.nextInt(12)));
-    Amounts amounts = tokens(random.nextLong(1, 90));
+    Amounts amounts =
+        isExtreme
+            ? Amounts.of(Map.of(LIMIT, amount(0, 90), "images", amount(0, 90)))
+            : tokens(amount(1, 90));
     long ttlMs = random.nextLong(1_000, 90_000);
     int kind = random.nextInt(24);
     if (kind < 11) {
@@ -93,25 +138,29 @@ class WalletRacesTest {
       case 11, 12 ->
           grant(key, isPrepaid || ttlMs % 3 == 0 ? Answer.NEVER : rig.millis() + ttlMs / 9);
       case 13 -> isPrepaid ? grant(key, Answer.NEVER) : grant(key, null);
-      case 14 -> new Request.TakeBack(SHOP, LIMIT, grants.isEmpty() ? key : grants.getLast().key());
+      case 14 ->
+          grants.isEmpty()
+              ? new Request.TakeBack(SHOP, LIMIT, key)
+              : new Request.TakeBack(SHOP, grants.getLast().name(), grants.getLast().key());
       case 15 -> change(ttlMs);
       case 16 ->
           isPrepaid ? Decide.release(SHOP, earlier) : Decide.refund(SHOP, earlier, Amounts.NONE);
       case 17 -> Decide.release(SHOP, earlier);
-      case 18, 19 -> Decide.report(SHOP, earlier, amounts, ttlMs).growingTo(tokens(100));
+      case 18, 19 ->
+          Decide.report(SHOP, earlier, amounts, ttlMs).growingTo(isExtreme ? amounts : tokens(100));
       default -> Decide.commit(SHOP, earlier, amounts);
     };
   }
 
   private Request grant(String key, @Nullable Long expiresAtMs) {
-    grants.add(new Request.Grant(SHOP, LIMIT, key, random.nextLong(1, 400), expiresAtMs));
+    grants.add(new Request.Grant(SHOP, someName(), key, amount(1, 400), expiresAtMs));
     return grants.getLast();
   }
 
   private Request change(long someMs) {
     WorkspaceEdit plan = EDIT.onPlan("plan" + random.nextInt(6));
     return switch (random.nextInt(8)) {
-      case 0 -> new Request.DeleteLimit(SHOP, LIMIT, null, 0);
+      case 0 -> new Request.DeleteLimit(SHOP, someName(), null, 0);
       case 1 ->
           WorkspaceChange.put(
               SHOP,
@@ -139,6 +188,11 @@ class WalletRacesTest {
       case 4, 5, 6, 7 -> rig.ranges.forEach(range -> range.frozen = false);
       case 8, 9 -> rig.skipTo(rig.millis() + random.nextLong(50_000));
       case 10, 11 -> rig.passWithoutRest(random.nextLong(1_500));
+      case 12, 13, 14, 15 -> {
+        if (isExtreme) {
+          rig.skipTo(rig.millis() - random.nextLong(60));
+        }
+      }
       default -> {}
     }
     IntStream.range(0, random.nextInt(4)).forEach(_ -> rig.step());

@@ -328,6 +328,23 @@ class WalletStoriesTest {
     assertLeft(Map.of("paid", 998_998L), 998_998);
   }
 
+  @Test
+  void aRefundOfManyLateReportsGivesEachGrantWhatItPaid() {
+    put(HOURLY, 0);
+    grant("paid", 10, Answer.NEVER);
+    String key = reserve(0);
+    commit(key, 0);
+    for (int total = 1; total <= 80; total++) {
+      decided(rig, Decide.finalReport(SHOP, key, tokens(total)));
+      if (total == 10) {
+        grant("promo", 100, START_MS + HOUR_MS);
+        charge(30);
+      }
+    }
+    refund(key);
+    assertLeft(Map.of("paid", 10L, "promo", 70L), 80);
+  }
+
   private void put(LimitSpec spec, long size) {
     assertThat(decided(rig, new Request.PutLimit(SHOP, LIMIT, spec, size, null, 0)).status())
         .isEqualTo(Status.OK);

@@ -16,6 +16,7 @@ public final class AccountCodec {
   // The stored flags.
   private static final int SHARED = 1;
   private static final int HAS_LAGS = 2;
+  private static final int HAS_OVERRUNS = 4;
   private static final int HAS_ABSORBED = 64;
   private static final int HAS_ALERTS = 8;
   private static final int IS_PURGING = 16;
@@ -34,6 +35,7 @@ public final class AccountCodec {
             | (account.purses.isEmpty() ? 0 : HAS_WALLETS)
             | (account.unpurgedFrom() == null ? 0 : IS_PURGING)
             | (account.absorbed.count() == 0 ? 0 : HAS_ABSORBED)
+            | (account.overruns.isEmpty() ? 0 : HAS_OVERRUNS)
             | (account.lags.isEmpty() ? 0 : HAS_LAGS)
             | (account.alerts().isEmpty() ? 0 : HAS_ALERTS));
     if (!account.lags.isEmpty()) {
@@ -44,6 +46,9 @@ public final class AccountCodec {
     }
     if (account.unpurgedFrom() != null) {
       account.unpurgedFrom().write(out);
+    }
+    if (!account.overruns.isEmpty()) {
+      account.overruns.write(out);
     }
     out.varint(account.settledVersion);
     account.limitSet.write(out);
@@ -73,12 +78,21 @@ public final class AccountCodec {
       Supplier<ByteReader> pieces, Function<ByteReader, Allotment> readAllotment, long nowMs) {
     ByteReader in = pieces.get();
     Account account = new Account(in.string(), Position.read(in), HolderName.read(in), false);
-    int flags = in.upTo(SHARED | HAS_LAGS | HAS_ALERTS | HAS_ABSORBED | IS_PURGING | HAS_WALLETS);
+    int flags =
+        in.upTo(
+            SHARED
+                | HAS_LAGS
+                | HAS_OVERRUNS
+                | HAS_ALERTS
+                | HAS_ABSORBED
+                | IS_PURGING
+                | HAS_WALLETS);
     account.shared = (flags & SHARED) != 0;
     account.lags = (flags & HAS_LAGS) == 0 ? AdoptionLags.NONE : AdoptionLags.read(in);
     account.absorbed =
         (flags & HAS_ABSORBED) == 0 ? AbsorbedHolders.NONE : AbsorbedHolders.read(in);
     account.setUnpurgedFrom((flags & IS_PURGING) == 0 ? null : Position.read(in));
+    account.overruns = (flags & HAS_OVERRUNS) == 0 ? Overruns.NONE : Overruns.read(in);
     account.settledVersion = in.varint();
     account.limitSet = LimitSet.read(in);
     account.periodsByLimit = new Periods[in.upTo(LimitSet.MAX_LIMITS_EVER)];

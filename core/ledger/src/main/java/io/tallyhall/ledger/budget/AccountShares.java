@@ -18,6 +18,7 @@ public final class AccountShares {
     child.lags = parent.lags.within(keys);
     child.absorbed = parent.absorbed.ofChild();
     for (Limit limit : parent.limitSet.limits()) {
+      child.periods(limit.id()).noteKeptAtHomeFrom(parent.periods(limit.id()).keptAtHomeFromMs());
       for (Allotment stored : parent.periods(limit.id()).all()) {
         Allotment allotment =
             stored.mustStayGathered()
@@ -69,6 +70,7 @@ public final class AccountShares {
       home.setUnpurgedFrom(other.unpurgedFrom());
     }
     home.shared = last.compareTo(home.first().lastOfWorkspace()) < 0;
+    home.expect(home.overruns);
     home.absorbed = home.absorbed.through(home.shared ? last.keyHigh() : -1, latestBirth);
     home.settleIfAlone();
   }

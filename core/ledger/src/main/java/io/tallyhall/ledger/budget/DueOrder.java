@@ -2,11 +2,13 @@ package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Transition;
 import io.tallyhall.ledger.limits.WalletMark;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
+import io.tallyhall.ledger.wallet.Wallet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +71,29 @@ public record DueOrder(Account account) {
   }
 
   /** The budgets whose holds' ends must keep their order with an end on that limit. */
-  public List<Budget> rivalsOf(int limit) {
-    return account.wallets().contested(account.limitSet().limit(limit));
+  public List<Budget> rivalsOf(int limit, boolean mayOverrun) {
+    return account.wallets().contested(account.limitSet().limit(limit), mayOverrun);
+  }
+
+  /**
+   * How much of that pool the overruns of a split workspace's holds may need. Whatever would leave
+   * less must wait until home knows that no such hold has expired before it.
+   */
+  public long keptForOverruns(int limit, Allotment pool) {
+    if (account.overruns.isEmpty()) {
+      return 0;
+    }
+    Limit own = account.limitSet().limit(limit);
+    long amount = own.spec().takesGrants() ? account.overruns.on(own.meter()) : 0;
+    Wallet wallet = account.wallets().openFor(own);
+    boolean isSoft = account.kind(limit).isSoft();
+    if (amount == 0 || wallet == null || rivalsOf(limit, true).isEmpty()) {
+      return isSoft ? 0 : amount;
+    }
+    // The order also decides which grant pays, unless the size pays for both.
+    return isSoft || pool.peekTally().stage != Tally.Stage.OPEN
+        ? Rules.MAX_AMOUNT + 1
+        : amount + wallet.outlook().granted();
   }
 
   /** The budgets on which a hold ends differently before that change and after it. */
@@ -88,7 +111,7 @@ public record DueOrder(Account account) {
     Limit live = account.limitSet().live(name);
     boolean stays = live != null && put != null && live.spec().isSameLimitAs(put.spec());
     if (live != null) {
-      to.addAll(rivalsOf(live.id()));
+      to.addAll(rivalsOf(live.id(), true));
     }
     if (live != null
         && live.spec().keepsWork()

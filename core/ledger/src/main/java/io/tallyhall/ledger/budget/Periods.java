@@ -2,6 +2,7 @@ package io.tallyhall.ledger.budget;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Rules;
@@ -33,7 +34,13 @@ public final class Periods {
   /** Longer than any hold lives or a grant may be resent. */
   static final long SETTLING_MS = Rules.MAX_TTL_MS + 3_600_000;
 
+  /** Added to the stored number of periods. */
+  private static final int KEPT_AT_HOME_FOLLOWS = 1 << 30;
+
   final LimitKind kind;
+
+  /** Away from home: it may yet have to count the periods that end later, however old they are. */
+  private long keptAtHomeFromMs = Answer.NEVER;
 
   private final TreeMap<Long, Allotment> byStart = new TreeMap<>();
 
@@ -206,14 +213,18 @@ public final class Periods {
     packed = packed.with(over);
   }
 
-  /**
-   * At a holder. After a long outage, home opens every readable period at once, while it has yet to
-   * count those that were unsettled before. So a holder keeps those for as many periods again.
-   */
-  long mayBeUncountedFromMs() {
-    List<Period> periods = periods();
-    int lastBefore = periods.size() - 2 * READABLE;
-    return lastBefore < 0 ? Long.MIN_VALUE : periods.get(lastBefore).startMs() - SETTLING_MS;
+  /** {@link Answer#NEVER} if none is stored. */
+  public long oldestStartMs() {
+    Period oldest = firstStartedAfter(Long.MIN_VALUE);
+    return oldest == null ? Answer.NEVER : oldest.startMs();
+  }
+
+  long keptAtHomeFromMs() {
+    return keptAtHomeFromMs;
+  }
+
+  public void noteKeptAtHomeFrom(long timeMs) {
+    keptAtHomeFromMs = timeMs;
   }
 
   /** For a change that applies as of that instant, which may be long past. */
@@ -231,6 +242,7 @@ public final class Periods {
   Periods copy() {
     Periods copy = new Periods(kind);
     copy.packed = packed;
+    copy.keptAtHomeFromMs = keptAtHomeFromMs;
     unpacked().forEach(allotment -> copy.keep(allotment.copyAs(allotment.period())));
     return copy;
   }
@@ -252,7 +264,12 @@ public final class Periods {
 
   /** Each period may begin a new piece, so that no piece is much larger than one period. */
   void write(Supplier<ByteWriter> pieces) {
-    pieces.get().varint(byStart.size() + packed.size());
+    int count = byStart.size() + packed.size();
+    if (keptAtHomeFromMs == Answer.NEVER) {
+      pieces.get().varint(count);
+    } else {
+      pieces.get().varint(count | KEPT_AT_HOME_FOLLOWS).varint(keptAtHomeFromMs);
+    }
     Iterator<Allotment> loose = unpacked().iterator();
     Iterator<PackedPeriods.Entry> entries = packed.entries().iterator();
     for (Period period : periods()) {
@@ -271,7 +288,10 @@ public final class Periods {
       long nowMs) {
     Periods periods = new Periods(spec);
     List<PackedPeriods.Entry> over = new ArrayList<>();
-    for (int left = pieces.get().upTo(Integer.MAX_VALUE); left > 0; left--) {
+    ByteReader in = pieces.get();
+    int head = in.upTo(Integer.MAX_VALUE);
+    periods.keptAtHomeFromMs = head < KEPT_AT_HOME_FOLLOWS ? Answer.NEVER : in.varint();
+    for (int left = head % KEPT_AT_HOME_FOLLOWS; left > 0; left--) {
       Allotment allotment = readAllotment.apply(pieces.get());
       if (canPack(allotment, nowMs)) {
         over.add(PackedPeriods.Entry.of(allotment));

@@ -16,6 +16,7 @@ public final class PlainCharge {
     }
     return timeMs < account.wallets().dueAtMs()
         && !account.limitSet().hasUnpooled()
+        && account.overruns().isEmpty()
         && !account.hasCredit()
         && !account.hasAlerts();
   }

@@ -106,6 +106,9 @@ record WalletConversion(Account home, long nowMs) {
     Payers work = payers(place, standing.used(), refunded);
     Payers all = payers(place, Math.min(pool.cap(), standing.used() + standing.held()), refunded);
     tab.paidBySize(share(ownSize(pool), work.size, all.size));
+    if (periodOf(place).contains(nowMs)) {
+      tab.tookOver(pool.adjustments().takenOver());
+    }
     tab.paidByEndedCredit(share(endedCredit(pool, refunded), work.endedCredit, all.endedCredit));
     grantsLeft(place.spending(0))
         .forEach(

@@ -118,10 +118,15 @@ public record Wallets(Account account) {
     return account.caps().where(pool -> pool.peekTally().count == Tally.Count.AWAITED);
   }
 
-  /** That limit's wallet's budgets, if the order in which their holds end changes any amount. */
-  List<Budget> contested(Limit limit) {
+  /**
+   * That limit's wallet's budgets, if the order in which their holds end changes any amount. The
+   * open span is only a total, so it makes no difference when one other span gives room back.
+   */
+  List<Budget> contested(Limit limit, boolean mayOverrun) {
     Wallet wallet = openFor(limit);
-    return wallet == null || !(wallet.outlook().hasHoldsInClosedSpans() || wallet.needsEachCall())
+    return wallet == null
+            || !(wallet.outlook().closedSpansWithHolds() > (mayOverrun ? 0 : 1)
+                || wallet.needsEachCall())
         ? List.of()
         : wallet.outlook().periods().stream()
             .map(key -> account.budgetAt(key.limit(), key.periodEndMs() - 1))
@@ -145,6 +150,15 @@ public record Wallets(Account account) {
         || keyMs < purse.wallet.spanNumber()
         || !limit(limit).live()
         || (keyMs < expiryMs && expiryMs <= purse.latestKeyMs);
+  }
+
+  /** Of two keys in one period. Away from home, only the open span is known. */
+  public boolean shareASpan(int limit, long earlierMs, long laterMs) {
+    WalletMark mark = account.limitSet().walletOf(limit);
+    Wallet wallet = openFor(limit(limit));
+    return mark == null
+        || mark.openFromMs() <= earlierMs
+        || (wallet != null && !wallet.outlook().beginsASpanBetween(earlierMs, laterMs));
   }
 
   /** Whether a wallet has ended that period. */

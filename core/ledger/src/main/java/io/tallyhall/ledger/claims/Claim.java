@@ -174,6 +174,31 @@ public record Claim(
     return isTallied && account.limitSet().limit(limit).spec().takesGrants();
   }
 
+  /** Home grants such a claim whatever its pools have, if it has the same periods. */
+  public boolean onlyFrees(Account account) {
+    return !namesItsEnd() && isACoveredEnd(account);
+  }
+
+  public boolean isACoveredEnd(Account account) {
+    boolean frees = kind == Kind.SETTLEMENT;
+    for (int line = 0; frees && line < lines.size(); line++) {
+      frees = account.kind(limit(line)).isCovered(held(account, line), asked(account, line));
+    }
+    return frees;
+  }
+
+  /** At home: whether it is for a new key, whose time no wallet can count any more. */
+  public boolean isOvertaken(Account home) {
+    return !kind.isOnHold()
+        && refund == null
+        && lines.stream()
+            .anyMatch(line -> home.wallets().isClosedTo(line.limit, line.period, timeMs));
+  }
+
+  public int lengthInLines() {
+    return lines.size() + (refund == null ? 0 : refund.bills.size());
+  }
+
   public boolean isReservation() {
     return expiresAtMs != 0 && kind != Kind.SETTLEMENT;
   }

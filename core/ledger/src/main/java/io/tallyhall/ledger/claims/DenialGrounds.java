@@ -34,6 +34,11 @@ public record DenialGrounds(Proof usage, long exactUntilMs, List<Gathering> exac
     this(usage, exact.isEmpty() ? 0 : Long.MAX_VALUE, exact);
   }
 
+  /** Whether every range has ended the holds that were overdue when the request began to wait. */
+  public boolean followEarlierHolds() {
+    return !exact.isEmpty();
+  }
+
   /** At home. */
   public Evidence at(long nowMs) {
     return (account, limit, pool) ->

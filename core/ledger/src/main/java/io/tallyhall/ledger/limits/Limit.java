@@ -239,9 +239,9 @@ public record Limit(
     return switchesMs().reduce(createdAtMs, Math::max);
   }
 
-  /** {@link Answer#NEVER} unless it is deleted. */
+  /** {@link Answer#NEVER} unless the time of its deletion is known. */
   public long liveUntilMs() {
-    return live ? Answer.NEVER : lastSwitchMs();
+    return pauses.isOngoing() ? lastSwitchMs() : Answer.NEVER;
   }
 
   public boolean hasAlerts() {

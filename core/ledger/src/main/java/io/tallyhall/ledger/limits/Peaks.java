@@ -27,10 +27,14 @@ record Peaks(LimitSet limitSet, Limit put, Period current, long nowMs) {
               ? sizeOf(own, put.version(), nowMs)
               : sizeOf(own, own.version(), deletedAtMs(own)));
     }
-    if (predecessor != null) {
-      ended.addAll(inheritedFrom(predecessor));
+    CounterKey away = limitSet.successors().after(new CounterKey(put.id(), current.endMs()));
+    while (rule == ChangeRule.FORMAT_7 && away != null) {
+      ended.addAll(inheritedFrom(limitSet.limit(away.limit())));
+      away = limitSet.successors().after(away);
     }
-    ended.removeIf(peak -> peak.size() <= put.size());
+    // Holds take none of a soft size, so even a smaller one may have repaid more than a hard one.
+    ended.removeIf(
+        peak -> peak.size() <= put.size() && (put.spec().soft() || !peak.hadOtherSoftness()));
     List<Peak> kept = requireNonNull(put.sizes()).peaks();
     for (Peak peak : ended.stream().sorted(Comparator.comparingLong(Peak::cutIn)).toList()) {
       kept = peak.after(kept, current.startMs());
@@ -39,16 +43,21 @@ record Peaks(LimitSet limitSet, Limit put, Period current, long nowMs) {
   }
 
   /** A counter that nobody visited has stayed here, and has missed all of that limit's sizes. */
-  private List<Peak> inheritedFrom(Limit predecessor) {
+  private List<Peak> inheritedFrom(Limit successor) {
     List<Peak> peaks = new ArrayList<>();
-    for (Peak it : requireNonNull(predecessor.sizes()).peaks()) {
+    for (Peak it : requireNonNull(successor.sizes()).peaks()) {
       if (it.periodEndMs() > nowMs) {
         peaks.add(
-            new Peak(it.size(), current.endMs(), it.cutIn(), it.lineageBegunIn(), it.cutAtMs()));
+            new Peak(
+                it.size(),
+                current.endMs(),
+                it.cutIn(),
+                it.lineageBegunIn(),
+                it.cutAtMs(),
+                it.hadOtherSoftness() != differsInSoftness(successor)));
       }
     }
-    peaks.add(
-        sizeOf(predecessor, predecessor.live() ? put.version() : predecessor.version(), nowMs));
+    peaks.add(sizeOf(successor, successor.live() ? put.version() : successor.version(), nowMs));
     return peaks;
   }
 
@@ -58,6 +67,16 @@ record Peaks(LimitSet limitSet, Limit put, Period current, long nowMs) {
 
   private Peak sizeOf(Limit limit, long cutIn, long cutAtMs) {
     Sizes sizes = requireNonNull(limit.sizes());
-    return new Peak(sizes.size(), current.endMs(), cutIn, sizes.lineage().firstVersion(), cutAtMs);
+    return new Peak(
+        sizes.size(),
+        current.endMs(),
+        cutIn,
+        sizes.lineage().firstVersion(),
+        cutAtMs,
+        differsInSoftness(limit));
+  }
+
+  private boolean differsInSoftness(Limit other) {
+    return other.spec().soft() != put.spec().soft();
   }
 }

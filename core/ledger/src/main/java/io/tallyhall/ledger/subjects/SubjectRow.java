@@ -206,8 +206,10 @@ public final class SubjectRow {
   }
 
   private static long roomAt(Peak peak, Limit limit, Counter counter) {
+    boolean wasSoft = limit.spec().soft() != peak.hadOtherSoftness();
     return Math.min(counter.refunded.room() + peak.size(), Rules.MAX_AMOUNT)
-        - taken(limit, counter);
+        - counter.used
+        - (wasSoft ? 0 : counter.held);
   }
 
   /** Moves the counters of replaced limits to those that go on from them. */
@@ -215,7 +217,7 @@ public final class SubjectRow {
     for (int i = 0; !limitSet.successors().isEmpty() && i < counters.size(); i++) {
       Counter old = counters.get(i);
       CounterKey key = limitSet.successors().after(new CounterKey(old.limit, old.endMs));
-      if (key != null) {
+      if (key != null && !awaitsAnother(old, limitSet)) {
         Limit limit = limitSet.limit(old.limit);
         visit(limit, old);
         old.repay(sizeWithRefunds(limit, old) - taken(limit, old));
@@ -223,9 +225,23 @@ public final class SubjectRow {
         Counter next = open(key.limit(), key.period());
         visit(limitSet.limit(key.limit()), next);
         next.absorb(old);
+        if (old.overage > 0 && limitSet.limit(key.limit()).isOfFormat7()) {
+          // Its override kept the successor's sizes from it too, even if that has ended since.
+          next.wasOverridden = old.wasOverridden;
+        }
         i = -1;
       }
     }
+  }
+
+  /** Counters are repaid together from where they met. Older limits keep their own order. */
+  private boolean awaitsAnother(Counter counter, LimitSet limitSet) {
+    return limitSet.successors().endingIn(new CounterKey(counter.limit, counter.endMs)).stream()
+        .skip(1)
+        .anyMatch(
+            key ->
+                limitSet.limit(key.limit()).isOfFormat7()
+                    && find(key.limit(), key.periodEndMs()) != null);
   }
 
   /** Turns overage into usage as far as there is room. Returns whether there was any. */
@@ -249,7 +265,9 @@ public final class SubjectRow {
 
   /** Before any change: repays what the sizes that it has missed would have repaid. */
   private void visit(Limit limit, Counter counter) {
-    List<Peak> peaks = requireNonNull(limit.sizes()).peaks();
+    // An override's change is a visit, so one that applies now has done so since the last.
+    List<Peak> peaks =
+        limit.isOfFormat7() && overrides(limit) ? List.of() : requireNonNull(limit.sizes()).peaks();
     for (int i = 0; counter.overage > 0 && i < peaks.size(); i++) {
       Peak peak = peaks.get(i);
       if (peak.periodEndMs() == counter.endMs

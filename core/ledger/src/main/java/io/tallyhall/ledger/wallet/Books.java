@@ -101,7 +101,7 @@ final class Books {
       return pinnedParts;
     }
     Tab current = current();
-    return current == null
+    return current == null || current.spans.getLast().paid == 0
         ? new Parts()
         : left(current::maySpend).first(current.spans.getLast().paid);
   }

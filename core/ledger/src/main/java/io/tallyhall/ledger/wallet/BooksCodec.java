@@ -47,7 +47,11 @@ final class BooksCodec {
     out.varint(source.expiresAtMs).varint(source.grantedInMs).varint(source.family);
     out.varint(source.amount).varint(source.left).varint(source.fromSpan).varint(source.untilSpan);
     out.varint(source.takenBack - Source.NOT_TAKEN_BACK);
-    out.varint(source.rollsUpTo).varint(source.rollsAtMost).varint(source.rolled);
+    out.varint(source.rollsUpTo)
+        .varint(source.rollsAtMost)
+        .varint(source.rolled)
+        .varint(source.takenOver)
+        .varint(source.idleSerial);
   }
 
   private Source readSource(ByteReader in) {
@@ -62,6 +66,8 @@ final class BooksCodec {
     source.rollsUpTo = in.varint();
     source.rollsAtMost = in.varint();
     source.rolled = in.varint();
+    source.takenOver = in.varint();
+    source.idleSerial = in.varint();
     if (bySerial.put(source.serial, source) != null) {
       throw new MalformedException("a wallet has two sources numbered " + source.serial);
     }

@@ -1,9 +1,11 @@
 package io.tallyhall.ledger.wallet;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Drops the detail that no later event can ask for. It changes no amount, now or later. */
 record Folding(Books books) {
@@ -51,8 +53,12 @@ record Folding(Books books) {
         books.sources.stream()
             .filter(source -> !needed.contains(source) && !mayYetPay(source))
             .filter(it -> it.kind != Source.Kind.PLAIN_GRANT || it.grantedInMs < oldestPeriodMs)
-            .sorted(Comparator.comparingLong(source -> -source.serial))
-            .toList();
+            .sorted(Comparator.comparingLong(it -> it.isLive() ? it.fromSpan : it.untilSpan))
+            .collect(Collectors.toCollection(ArrayList::new));
+    idle.stream()
+        .filter(it -> it.idleSerial == 0)
+        .forEach(it -> it.idleSerial = ++books.lastSerial);
+    idle.sort(Comparator.comparingLong(source -> -source.idleSerial));
     int remembered = 0;
     for (Source source : idle) {
       boolean hasKey = !source.key.isEmpty() && source.kind != Source.Kind.ROLLOVER;

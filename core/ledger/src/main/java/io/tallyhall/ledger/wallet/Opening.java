@@ -121,6 +121,12 @@ public final class Opening {
       credit(key).ifPresent(credit -> tab.reach.add(credit, amount));
     }
 
+    /** Its share lacks that usage of earlier limits already, as far as its size goes. */
+    public void tookOver(long amount) {
+      tab.size.takenOver = amount;
+      tab.size.left -= Math.max(0, amount - tab.size.amount);
+    }
+
     public void rolledOver(long amount) {
       tab.size.rolled = amount;
       tab.reach.add(tab.size, amount);

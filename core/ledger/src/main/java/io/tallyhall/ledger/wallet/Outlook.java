@@ -39,9 +39,15 @@ public final class Outlook {
     return left.sum();
   }
 
-  /** Whether some hold's end changes what others can have. */
-  public boolean hasHoldsInClosedSpans() {
-    return books.spans().anyMatch(span -> span.holds > 0 && !books.isOpen(span));
+  /** The ends of their holds change what others can have. */
+  public long closedSpansWithHolds() {
+    return books.spans().filter(span -> span.holds > 0 && !books.isOpen(span)).count();
+  }
+
+  public boolean beginsASpanBetween(long afterNumber, long throughNumber) {
+    return books
+        .spans()
+        .anyMatch(span -> afterNumber < span.number && span.number <= throughNumber);
   }
 
   /** Whether some hold's end can raise the current period's limit. */
@@ -82,8 +88,11 @@ public final class Outlook {
    * The part of that period's limit that ended grants have pledged, and only their holds may use.
    */
   public long keptForHolds(CounterKey period) {
-    return tab(period)
-        .sum(span -> span.parts.last(span.paid - span.used()).only(it -> !it.isLive()).sum());
+    return tab(period).sum(span -> span.holds == 0 ? 0 : endedPledges(span));
+  }
+
+  private static long endedPledges(Span span) {
+    return span.parts.last(span.paid - span.used()).only(it -> !it.isLive()).sum();
   }
 
   /** By how much its usage keeps its limit above a cut. */

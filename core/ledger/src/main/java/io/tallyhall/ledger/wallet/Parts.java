@@ -23,7 +23,11 @@ final class Parts {
 
   /** It stops at the greatest amount. */
   long sum() {
-    return amounts.values().stream().reduce(0L, (a, b) -> Math.min(a + b, Rules.MAX_AMOUNT));
+    long sum = 0;
+    for (long amount : amounts.values()) {
+      sum = Math.min(sum + amount, Rules.MAX_AMOUNT);
+    }
+    return sum;
   }
 
   void add(Source source, long amount) {
@@ -41,12 +45,16 @@ final class Parts {
   }
 
   Parts only(Predicate<Source> wanted) {
-    return deal(Long.MAX_VALUE, sources().stream().filter(wanted).toList());
+    Parts kept = new Parts();
+    // A sorted copy takes no comparisons, which counts with thousands of grants.
+    kept.amounts.putAll(amounts);
+    kept.amounts.entrySet().removeIf(part -> part.getValue() <= 0 || !wanted.test(part.getKey()));
+    return kept;
   }
 
   /** Up to that much in all, from the sources that pay first. */
   Parts first(long amount) {
-    return deal(amount, sources());
+    return sum() < Math.min(amount, Rules.MAX_AMOUNT) ? only(_ -> true) : deal(amount, sources());
   }
 
   /** Up to that much in all, from the sources that pay last. */

@@ -48,16 +48,10 @@ record Settlement(Books books) {
       unpledge(tab, Rules.MAX_AMOUNT);
     }
     new Relief(size, tab.isCurrent() ? size.left : books.room(tab).of(size), tab.spans).apply();
-    if (tab.debt() > 0) {
-      callBackSize(tab, tab.debt());
-      books.pay(tab.spans, Span::debt, books.room(tab));
-    }
-    if (tab.soft && tab.debt() > 0) {
-      Parts freed = unpledge(tab, tab.debt());
-      // What a size gets back pays for its cut first.
-      freed.set(size, Math.clamp(size.left, 0, freed.of(size)));
-      books.pay(tab.spans, Span::debt, freed);
-    }
+    // The grants that this has freed pay the oldest debt first.
+    books.tabs.subList(0, books.tabs.indexOf(tab) + 1).stream()
+        .filter(it -> !it.isFinal() && it.debt() > 0)
+        .forEach(this::repay);
     if (size.rollsUpTo > 0 && size.left > 0 && isLastToShareItsSize(tab)) {
       // Work that came while a hold was open must make no room for what that hold frees.
       long balance = books.rolledOver() + books.rolloverUsedByCurrent();
@@ -65,6 +59,17 @@ record Settlement(Books books) {
       roll(size, Math.clamp(most, 0, size.left));
       // What met a full balance must not roll over later, when work has made room.
       size.rollsUpTo = size.left > 0 && size.rolled < size.rollsAtMost ? 0 : size.rollsUpTo;
+    }
+  }
+
+  private void repay(Tab tab) {
+    callBackSize(tab, tab.debt());
+    books.pay(tab.spans, Span::debt, books.room(tab));
+    if (tab.soft && tab.debt() > 0) {
+      Parts freed = unpledge(tab, tab.debt());
+      // What a size gets back pays for its cut first.
+      freed.set(tab.size, Math.clamp(tab.size.left, 0, freed.of(tab.size)));
+      books.pay(tab.spans, Span::debt, freed);
     }
   }
 

@@ -46,6 +46,9 @@ final class Source implements Comparable<Source> {
   long untilSpan = LIVE;
   long takenBack = NOT_TAKEN_BACK;
 
+  /** Orders the sources by when they were found to pay nothing more; 0 until then. */
+  long idleSerial;
+
   /** Of a size whose period is over: the balance at which it stops rolling over, or else 0. */
   long rollsUpTo;
 
@@ -54,6 +57,9 @@ final class Source implements Comparable<Source> {
 
   /** How much of a size has rolled over. */
   long rolled;
+
+  /** What cluster format 6 took off a size for earlier limits, which keep sizes of their own. */
+  long takenOver;
 
   Source(long serial, Kind kind, String key, long expiresAtMs) {
     this.serial = serial;

@@ -13,18 +13,18 @@ record Succession(Books books, long nextSpan) {
     if (!tab.isRunning()) {
       throw new AssertionError(terms + " is over");
     }
-    boolean isCut = terms.size() < tab.size.amount;
     if (!tab.isCurrent()) {
       books.leaveCurrent(nextSpan);
       books.makeCurrent(tab);
       if (old != null) {
         share(old, tab);
       }
-    } else if (!isCut) {
+    } else if (terms.size() >= tab.size.amount) {
       books.pinOpenSpan();
     } else if (tab.size.left - tab.spans.getLast().paid < tab.size.amount - terms.size()) {
       books.closeSpan(nextSpan);
     }
+    boolean isCut = terms.size() < tab.size.amount;
     tab.rollover = terms.rollover();
     tab.size.rollsUpTo = 0;
     tab.size.resize(terms.size());
@@ -57,7 +57,9 @@ record Succession(Books books, long nextSpan) {
       span.parts.sources().remove(tab.size);
       tab.size.amount -= part;
       span.parts.add(shared, part);
-      shared.left -= part;
+      long counted = span.number == 0 ? Math.min(part, shared.takenOver) : 0;
+      shared.takenOver -= counted;
+      shared.left -= part - counted;
     }
     tab.size = shared;
   }

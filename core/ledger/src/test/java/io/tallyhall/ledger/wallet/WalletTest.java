@@ -83,6 +83,22 @@ class WalletTest {
   }
 
   @Test
+  void anOldCreditThatHasJustEndedIsStillKnown() {
+    Wallet wallet = new Wallet();
+    wallet.enter(PREPAID, null, 1);
+    wallet.grant(new Grant("old", 5, Answer.NEVER, 0), 2);
+    for (int i = 0; i < Folding.REMEMBERED_KEYS; i++) {
+      wallet.grant(new Grant("brief" + i, 1, Answer.NEVER, 0), 3 + i);
+      wallet.takeBack("brief" + i, 3 + i);
+    }
+
+    wallet.takeBack("old", 5_000);
+    wallet.fold(0, 0);
+
+    assertThat(wallet.isTakenBack("old")).isTrue();
+  }
+
+  @Test
   void aKeyWithoutANumberIsInItsPeriodsFirstSpan() {
     Wallet wallet = new Wallet();
     Terms terms = new Terms(0, new Period(0, 100), 10, false, 0);

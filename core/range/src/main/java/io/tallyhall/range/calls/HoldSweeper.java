@@ -48,10 +48,10 @@ public final class HoldSweeper {
   /** The holds that this sweep has found, which home will end in the order of their expiries. */
   private final List<HoldTerms> inTurn = new ArrayList<>();
 
-  /** The holds of unsplit workspaces that this sweep has found to wait only for earlier holds. */
+  /** The holds that this sweep has found to wait only for earlier holds. */
   private final List<HoldTerms> following = new ArrayList<>();
 
-  /** The hashes of the workspaces that keep order and have an end on its way to the log. */
+  /** The hashes of the workspaces with an end on its way to the log that others may wait for. */
   private final Set<Long> advancing = new HashSet<>();
 
   private long nextSweepMs;
@@ -113,13 +113,14 @@ public final class HoldSweeper {
     Position position = hold.position();
     Cost totals = hold.totals();
     Account account = ledger.accounts().get(position, hold.rank());
-    var turns = new HoldTurns(ledger.holds(), account, time.nowMs());
+    var turns = new HoldTurns(ledger, account, time.nowMs());
     skippedAny |= account.keepsOrder();
     if (awaitsAnnouncement(account)) {
       skippedAny = true;
       return;
     } else if (turns.mustWait(hold, totals)) {
-      if (!turns.awaitsAnEvent(hold, totals)) {
+      skippedAny = true;
+      if (!turns.awaitsAnEvent(hold, totals) && !turns.needsAClaim(hold)) {
         following.add(hold);
       }
       return;
@@ -128,7 +129,7 @@ public final class HoldSweeper {
         inTurn.add(hold);
       }
       return;
-    } else if (account.keepsOrder()) {
+    } else if (account.keepsOrder() || totals != null) {
       advancing.add(position.workspace());
     }
     Account gathered = ledger.accountIfEndIsClaimed(hold, totals);

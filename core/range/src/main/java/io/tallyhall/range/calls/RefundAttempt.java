@@ -44,6 +44,12 @@ final class RefundAttempt extends KeyAttempt {
           Status.TOO_OLD,
           "limits have been put or deleted so often since this key that those which counted it are no longer known");
 
+  private static final Answer TOO_MANY_REPORTS =
+      new Answer.Refused(
+          Status.INVALID,
+          "amounts would take back over %d late reports that different grants may have paid for; refund less, and give the rest as a grant"
+              .formatted(RefundedBills.MOST_BILLS));
+
   private final KeyRecord original;
   private final long storedMs;
   private @Nullable Cost billed;
@@ -163,6 +169,10 @@ final class RefundAttempt extends KeyAttempt {
   }
 
   private void refund(Account account, Cost cost, List<Claim.Bill> bills, boolean whole) {
+    if (bills.size() > RefundedBills.MOST_BILLS) {
+      refuseInTurn(TOO_MANY_REPORTS);
+      return;
+    }
     List<Integer> limits = bills.stream().flatMap(it -> it.limits().stream()).distinct().toList();
     List<Integer> needed = PartyRefunds.withHeirs(account.limitSet(), limits, term.time().nowMs());
     if (account.isHome()) {

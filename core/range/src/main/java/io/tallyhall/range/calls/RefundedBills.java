@@ -9,6 +9,7 @@ import io.tallyhall.ledger.Refunds;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.storage.KeyRecords;
 import java.util.ArrayList;
@@ -21,8 +22,13 @@ import org.jspecify.annotations.Nullable;
  * own. Each counted on the limits and in the periods of its own time.
  */
 final class RefundedBills implements KeyRecords.Lookup {
-  /** So that a claim stays small. Older reports join the last one of their limits and period. */
-  private static final int MOST_BILLS = 64;
+  /** So that a claim stays small. */
+  static final int MOST_BILLS = 1_024;
+
+  /**
+   * Older reports are summed where that changes nothing. These may lie in a span not yet heard of.
+   */
+  private static final int NEWEST_KEPT_APART = 64;
 
   private record Part(Cost cost, long timeMs) {}
 
@@ -99,7 +105,7 @@ final class RefundedBills implements KeyRecords.Lookup {
               account.obeyedAt(key, part.timeMs - 1),
               account.obeyedAt(key, part.timeMs));
       var bill = new Claim.Bill(part.cost, part.timeMs, limits);
-      if (bills.size() >= MOST_BILLS && areAlike(account, bills.getLast(), bill, nowMs)) {
+      if (bills.size() >= NEWEST_KEPT_APART && areAlike(account, bills.getLast(), bill, nowMs)) {
         Claim.Bill later = bills.removeLast();
         bill = new Claim.Bill(later.cost().plus(part.cost), later.timeMs(), limits);
       }
@@ -112,7 +118,14 @@ final class RefundedBills implements KeyRecords.Lookup {
     return one.cost().hasMetersOf(other.cost())
         && one.limits().equals(other.limits())
         && one.limits().stream()
-            .map(limit -> account.preview(limit, nowMs).period())
-            .allMatch(period -> period.contains(one.timeMs()) == period.contains(other.timeMs()));
+            .allMatch(
+                limit -> giveTheSameRoom(account, limit, other.timeMs(), one.timeMs(), nowMs));
+  }
+
+  private static boolean giveTheSameRoom(
+      Account account, int limit, long earlierMs, long laterMs, long nowMs) {
+    Period current = account.preview(limit, nowMs).period();
+    return !current.contains(laterMs)
+        || (current.contains(earlierMs) && account.wallets().shareASpan(limit, earlierMs, laterMs));
   }
 }

@@ -71,4 +71,8 @@ public abstract class CensusListener {
   protected long holdsEndedByMs(Account account) {
     return sinceMs;
   }
+
+  boolean mayCloseASpan() {
+    return false;
+  }
 }

@@ -39,6 +39,9 @@ final class CensusTaker {
   private static final long LONGEST_QUESTION_GAP_NANOS = 320_000_000;
   private static final int MAX_READERS = 50_000;
 
+  /** The one under way, one while the verdict travels, and one while the next claim does. */
+  private static final int ROUNDS_TO_CLAIM_AGAIN = 3;
+
   final ReadPace pace;
   final AlertCensus alerts;
   final PutOffEnds putOffEnds = new PutOffEnds();
@@ -60,6 +63,7 @@ final class CensusTaker {
   /** The first round that was given up since the last answer. A late one shows how long to wait. */
   private @Nullable CensusRound givenUp;
 
+  private int roundsBeforeAClose;
   private long nextCensusId;
   private long askedAtNanos;
   private long restUntilNanos = Long.MIN_VALUE;
@@ -100,6 +104,11 @@ final class CensusTaker {
       return false;
     }
     return waiting.add(reader);
+  }
+
+  /** For a claim that the close of a wallet's span has overtaken. */
+  void putOffCloses() {
+    roundsBeforeAClose = ROUNDS_TO_CLAIM_AGAIN;
   }
 
   boolean isUnderWay() {
@@ -231,9 +240,11 @@ final class CensusTaker {
         restUntilNanos = complete.startedAtNanos + REST_AFTER_OVERDUE_NANOS;
         pipeline.keepTicking();
       }
+      roundsBeforeAClose = Math.max(0, roundsBeforeAClose - 1);
       beingCounted.removeIf(
           reader ->
-              !(overdue && complete.countsOverdueAt(reader.holdsEndedByMs(account)))
+              !(roundsBeforeAClose > 0 && reader.mayCloseASpan())
+                  && !(overdue && complete.countsOverdueAt(reader.holdsEndedByMs(account)))
                   && reader.tryAnswer(account, sum, timeMs));
       endRound();
     }

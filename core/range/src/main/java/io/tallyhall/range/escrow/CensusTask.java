@@ -23,8 +23,8 @@ public final class CensusTask extends CensusListener {
     return new CensusTask(term, task, failed, true);
   }
 
-  /** The same, but it waits for one that counts no hold which has expired by now. */
-  public static CensusTask afterExpiredHolds(LeaderTerm term, Runnable task, Runnable failed) {
+  /** The same, but it waits for expired holds, and for keys that an earlier close has put off. */
+  public static CensusTask beforeAClose(LeaderTerm term, Runnable task, Runnable failed) {
     return new CensusTask(term, _ -> task.run(), failed, false);
   }
 
@@ -36,6 +36,11 @@ public final class CensusTask extends CensusListener {
   @Override
   protected long holdsEndedByMs(Account account) {
     return 0;
+  }
+
+  @Override
+  boolean mayCloseASpan() {
+    return !takesAny;
   }
 
   @Override

@@ -92,7 +92,7 @@ final class ClaimReceiver {
     int from = 0;
     long latestMs = 0;
     for (int i = 0; i < batch.claims().size(); i++) {
-      if (!ExpiryMark.onlyFrees(account, batch.claims().get(i))) {
+      if (!batch.claims().get(i).onlyFrees(account)) {
         long sinceMs = batch.sinceMs(i, time.nowMs());
         if (latestMs != 0
             && exactness.isExactFor(account, sinceMs) != exactness.isExactFor(account, latestMs)) {

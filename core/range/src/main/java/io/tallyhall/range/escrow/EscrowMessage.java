@@ -1,5 +1,6 @@
 package io.tallyhall.range.escrow;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
@@ -69,6 +70,8 @@ sealed interface EscrowMessage
    * @param limitSet left out once the holder is known to have it
    * @param census the census that this notice asks an answer for
    * @param usage what usage alone leaves of each budget
+   * @param oldest the oldest that home has of each funded limit whose ended periods it counts; from
+   *     cluster format 7
    */
   record Notice(
       String workspace,
@@ -78,8 +81,18 @@ sealed interface EscrowMessage
       long census,
       List<Funding> fundings,
       Proof usage,
-      Recall recall)
+      Recall recall,
+      List<Budget> oldest)
       implements EscrowMessage {
+
+    long keptAtHomeFromMs(int limit) {
+      return oldest.stream()
+          .filter(budget -> budget.limit() == limit)
+          .mapToLong(Budget::periodStartMs)
+          .findAny()
+          .orElse(Answer.NEVER);
+    }
+
     @Override
     public byte[] encode() {
       ByteWriter out = start(Type.NOTICE, workspace).varint(limitSetVersion).bool(limitSet != null);
@@ -96,7 +109,10 @@ sealed interface EscrowMessage
                 to.varint(funding.round());
               });
       usage.write(out);
-      recall.write(out);
+      recall.write(out, oldest.isEmpty());
+      if (!oldest.isEmpty()) {
+        out.list(oldest, Budget::write);
+      }
       return out.toArray();
     }
 
@@ -115,7 +131,8 @@ sealed interface EscrowMessage
                       TransferTotals.readTotal(from),
                       from.varint())),
           Proof.read(in),
-          Recall.read(in));
+          Recall.read(in),
+          in.remaining() == 0 ? List.of() : in.list(Budget::read));
     }
   }
 

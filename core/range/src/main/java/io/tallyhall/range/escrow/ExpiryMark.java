@@ -44,7 +44,7 @@ record ExpiryMark(Position last, long beforeMs) {
       Claim claim = pending.claim();
       if (claim.isReservation()) {
         beforeMs = Math.min(beforeMs, claim.expiresAtMs());
-      } else if (number < sent && !due.isEmpty() && onlyFrees(account, claim)) {
+      } else if (number < sent && !due.isEmpty() && claim.onlyFrees(account)) {
         ending.add(pending.position());
       }
       number++;
@@ -55,18 +55,6 @@ record ExpiryMark(Position last, long beforeMs) {
       }
     }
     return new ExpiryMark(ledger.bounds().last(), beforeMs);
-  }
-
-  /** Home grants such a claim whatever its pools have, if it has the same periods. */
-  static boolean onlyFrees(Account account, Claim claim) {
-    boolean frees = claim.kind() == Claim.Kind.SETTLEMENT && !claim.namesItsEnd();
-    for (int line = 0; frees && line < claim.lineCount(); line++) {
-      frees =
-          account
-              .kind(claim.limit(line))
-              .isCovered(claim.held(account, line), claim.asked(account, line));
-    }
-    return frees;
   }
 
   void write(ByteWriter out) {

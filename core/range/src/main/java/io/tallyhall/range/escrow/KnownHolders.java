@@ -8,6 +8,7 @@ import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeTime;
@@ -138,8 +139,20 @@ final class KnownHolders {
             census,
             fundings,
             usage,
-            recall);
+            recall,
+            node.usesFormat7() ? oldestToCount(account, fundings) : List.of());
     node.messenger().send(holder.address(), notice.encode());
+  }
+
+  /** After an outage, wallets and alerts go through ended periods however old they are. */
+  private static List<Budget> oldestToCount(Account account, List<EscrowMessage.Funding> funded) {
+    LimitSet limitSet = account.limitSet();
+    return funded.stream()
+        .map(EscrowMessage.Funding::limit)
+        .distinct()
+        .filter(limit -> limitSet.hasWallets() || limitSet.limit(limit).hasAlerts())
+        .map(limit -> new Budget(limit, account.periods(limit).oldestStartMs()))
+        .toList();
   }
 
   private HolderState stateOf(Position first) {

@@ -15,10 +15,10 @@ record Recall(long throughMs, long censusNanos) {
 
   static final Recall ALL = new Recall(Long.MAX_VALUE, 0);
 
-  /** At the end of a message. */
-  void write(ByteWriter out) {
+  /** It has a short form at the end of a message. */
+  void write(ByteWriter out, boolean isLast) {
     out.bool(throughMs != 0);
-    if (!equals(NONE) && !equals(ALL)) {
+    if (!isLast || (!equals(NONE) && !equals(ALL))) {
       out.varint(throughMs).varint(censusNanos);
     }
   }

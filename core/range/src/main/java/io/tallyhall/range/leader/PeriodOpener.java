@@ -1,5 +1,6 @@
 package io.tallyhall.range.leader;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.ledger.Command;
@@ -97,9 +98,15 @@ public final class PeriodOpener {
     return null;
   }
 
-  /** Any holder may log a period that home has stored. */
   public void log(Account account, int limit, Period period) {
-    var open = new Command.Open(account.slot().firstOfWorkspace(), account.name(), limit, period);
+    log(account, limit, period, Answer.NEVER);
+  }
+
+  /** Any holder may log a period that home has stored. */
+  public void log(Account account, int limit, Period period, long keptAtHomeFromMs) {
+    var open =
+        new Command.Open(
+            account.slot().firstOfWorkspace(), account.name(), limit, period, keptAtHomeFromMs);
     if (inFlight.add(open)) {
       pipeline.submit(open, _ -> inFlight.remove(open));
     }

@@ -8,6 +8,11 @@ final class Limit {
   final @Nullable Long anchorMs;
   Terms terms;
   boolean isLive;
+  long lastLiveAtMs;
+
+  /** Its subjects' counters have gone on in a period with another end. */
+  boolean isGoneForGood;
+
   @Nullable Limit successor;
 
   Limit(Terms terms, @Nullable Long anchorMs) {

@@ -121,23 +121,27 @@ final class Limits {
 
   private void enter(Terms terms, boolean goesOn, long nowMs) {
     Limit fresh = new Limit(terms, anchorMs);
-    Limit limit = all.stream().filter(fresh::isSameAs).findAny().orElse(fresh);
-    Limit predecessor = goesOn ? latest(other -> other.terms.countsLike(terms)) : null;
+    Limit limit =
+        all.stream().filter(it -> it.isSameAs(fresh) && !it.isGoneForGood).findAny().orElse(fresh);
+    Limit lastAlike = latest(other -> other.terms.countsLike(terms));
+    boolean stillRuns = lastAlike != null && lastAlike.endOfPeriod(lastAlike.lastLiveAtMs) > nowMs;
+    Limit predecessor = goesOn && stillRuns ? lastAlike : null;
     Limit old = named(terms.name());
     if (old != null && !old.equals(limit)) {
-      if (!old.equals(predecessor)) {
+      if (!old.terms.countsLike(terms)) {
         delete(terms.name());
       }
       old.isLive = false;
     }
-    if (predecessor != null) {
-      predecessor.successor = limit;
+    if (lastAlike != null) {
+      lastAlike.successor = limit;
     }
     limit.successor = null;
     all.remove(limit);
     all.add(limit);
     limit.terms = terms;
     limit.isLive = true;
+    limit.lastLiveAtMs = nowMs;
     isDeleted = false;
     if (terms.perSubject()) {
       subjects.values().forEach(subject -> subject.enter(limit, predecessor, nowMs));

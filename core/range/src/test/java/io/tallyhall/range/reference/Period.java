@@ -132,19 +132,19 @@ final class Period {
     }
   }
 
-  /** Each grant that a hold has freed takes over in the later spans, which may free others. */
+  /** Each grant that a hold has freed takes over in later closed spans, which may free others. */
   void passOn(Map<Source, Long> unused, Span from) {
     List<Source> grants = new ArrayList<>(unused.keySet());
     grants.remove(size);
     grants.sort(Source.PAYING_ORDER);
-    beforeOpenSpan(() -> grants.forEach(grant -> passOn(grant, unused.get(grant), from)));
+    grants.forEach(grant -> passOn(grant, unused.get(grant), from));
   }
 
   private void passOn(Source grant, long freed, Span from) {
     long left = freed;
     for (Source later : freed > 0 ? sources().reversed() : List.<Source>of()) {
       for (Span span : spans.subList(spans.indexOf(from) + 1, spans.size())) {
-        long amount = span.replace(later, grant, left);
+        long amount = span.isOpen() ? 0 : span.replace(later, grant, left);
         left -= amount;
         passOn(later, amount, span);
       }

@@ -131,7 +131,7 @@ final class Purse {
     List<Period> unsettled = periods.stream().filter(period -> !period.isFinal).toList();
     List<Long> before;
     do {
-      before = freeRoom(unsettled);
+      before = standing(unsettled);
       for (int i = 0; i < unsettled.size(); i++) {
         Size size = unsettled.get(i).size;
         unsettled.get(i).yieldToCut();
@@ -142,7 +142,7 @@ final class Purse {
           size.rollOver(size.balance, left(size.balance) + usedInThisPeriod(size.balance));
         }
       }
-    } while (!freeRoom(unsettled).equals(before));
+    } while (!standing(unsettled).equals(before));
     Set<Job> openHolds = new HashSet<>();
     unsettled.forEach(it -> it.spans.forEach(span -> openHolds.addAll(span.holds.keySet())));
     unsettled.forEach(period -> period.turnFinalUnlessWaiting(openHolds));
@@ -167,8 +167,13 @@ final class Purse {
     }
   }
 
-  private static List<Long> freeRoom(List<Period> some) {
-    return some.stream().flatMap(period -> period.sources().stream()).map(it -> it.free).toList();
+  private static List<Long> standing(List<Period> some) {
+    List<Long> figures = new ArrayList<>();
+    for (Period period : some) {
+      figures.add(period.total(Span::overage));
+      period.sources().forEach(source -> figures.add(source.free));
+    }
+    return figures;
   }
 
   /** A limit that comes back brings what its former size had paid. */

@@ -78,6 +78,7 @@ public final class Reference {
         purse.expireCredit(nowMs);
         purse.endPeriods(nowMs);
       }
+      limits.live().forEach(limit -> limit.lastLiveAtMs = nowMs);
       if (pending != null && Long.valueOf(nowMs).equals(pending.fromMs())) {
         limits.change(pending, nowMs);
         pending = null;

@@ -111,6 +111,9 @@ final class Subject {
         last.foldInto(counter);
       }
     }
+    for (Counter old : counters) {
+      old.limit.isGoneForGood |= old.latest().equals(counter) && old.endMs != counter.endMs;
+    }
     counters.addFirst(counter);
     counter.repay();
   }
