@@ -79,10 +79,10 @@ A move of credit can lose some of it. `Handover.of` caps the rollover balance ev
 
 With these, 2,000 seeds of `DueOrderTest` pass.
 
-## The slow drain is still open
+## The slow drain
 
-`split-streams-end-slowly-after-outage` takes 19 s with wallets. While any hold is open in a closed span, home takes only 250 ms of expiries for each round of messages. In the test rig, 300 streams that expired a second apart took 2,492 log entries.
+`split-streams-end-slowly-after-outage` took 19 s with wallets. In the test rig, 300 streams that expired a second apart took 2,492 log entries.
 
-One fix was tried. An end in the open span that needs no more than it holds went ahead without waiting, since it only frees room. That brought the 300 streams below 300 entries. **But it changed a bill in seed 1162 of 2,000, so it was taken out.** An earlier hold with an overrun got room that came free only after it, and an older period then paid 160 less overage.
+A first fix failed. An end in the open span that needs no more than it holds went ahead without waiting, since it only frees room. That brought the 300 streams below 300 entries. **But it changed a bill in seed 1162 of 2,000, so it was taken out.** An earlier hold with an overrun got room that came free only after it, and an older period then paid 160 less overage.
 
-An exact fix needs one more figure from each holder: the earliest end of a hold that overruns or lies in a closed span. Ends that only free room could then go in bulk up to that instant. It belongs in `ExpiryMark` and `ExpiryOutlook`, and has not been written.
+Home now knows [what holds have overrun](bugs/call-overtakes-expired-hold.md), which keeps calls behind expired holds too. That made [the second fix](bugs/split-streams-end-slowly-after-outage.md) possible.

@@ -8,7 +8,9 @@ is the common case, and on a lifetime limit the room stayed for good. The manual
 
 ## The rule
 
-A period's limit is the greater of its size plus grants, and `used + held`. It is one formula with no memory: the plain model lost
+A cut stops at what the size has paid or holds, and falls as those holds end. Grants come on top of that, since [wallets](wallet.md) store what each has paid.
+
+At first, a period's limit was the greater of its size plus grants, and `used + held`, so a cut could eat a grant. That was one formula with no memory: the plain model lost
 its `limit` field, and the audit its two passes that worked out where cuts had stopped and which raises had kept that.
 
 The ledger already had what this needs. A cut's unpaid part was `owed`, and was forgiven once a census had shown that no holder had free

@@ -38,7 +38,26 @@ The reference first chose otherwise on these points. Stories showed the ledger's
 - A soft hold gets its pledges when a span closes, or when it grows in a closed span. Any cut takes all its live pledges.
 - A period rolls over at most what the balance lacked of the cap at its end, whatever its holds free later.
 - A limit that comes back within its period goes on from the size that it shared, even with `replace`.
-- A subject's override outlasts a plan that changes only whether the limit is soft. A subject's hold has room of its own only while its limit stays hard.
+- A subject's override outlasts a plan or a PUT that changes only whether the limit is soft. A subject's hold has room of its own only while its limit stays hard.
+
+## Later changes to it
+
+The model that then mended the ledger made these changes, after reading both. So they are no independent check either.
+
+| Change | Ground |
+|---|---|
+| A soft period's holds keep no pledge of a size that has been cut away, also after a refund or a return. | alerts.md says that a cut of the size stops at `used`. |
+| What a hold frees goes to older periods before the open span. | [The rules](wallet.md#the-rules) say so for a closed span's end of a hold. The reference had billed overage beside unspent credit. |
+| It goes on settling while overage changes, and not only while free room does. | The rules repeat until nothing changes. |
+| The rollover cap counts what the current period has used of the balance. | The rules let no hold add to the balance, and the simulation's audit demanded it. The ledger had the same fault, and both were changed. |
+| A subject's counter goes on only from a limit that stood in its current period. | limits.md says that a replacement counts from zero, and rule 5 shares only a period that still runs. |
+| An override outlasts a PUT that changes only the softness. | **This follows the ledger**, which did so in 0.6.0 too. api/http.md said otherwise, and was changed. |
+| A subject's refund of an ended period shows under the live limit that counts alike. | **This follows the ledger**, whose change is in the changelog. |
+| A limit is not resumed once its subjects' counters have gone on in a period with another end. | **This follows the ledger**, which does so on purpose. api/http.md now says so. |
+
+An outage that ends at a hold's expiry now lasts 251 ms longer, since promises.md lets a hold count for a moment after it.
+
+RESULTS
 
 ## What it leaves out
 

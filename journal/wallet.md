@@ -20,12 +20,12 @@ The package `io.tallyhall.ledger.wallet` defines its terms in `package-info.java
 After each event, `Settlement` visits the periods in the order in which they were last current, and repeats that until nothing changes. In each period:
 
 1. Free size takes over from live grants in the closed spans. In the current period they have the size ahead of the open span, since only so does a sum of its calls equal the calls one by one.
-2. The period's room pays its debts, the oldest first. An older period's room is only what the open span leaves.
+2. Its room and that of the periods before it pay their debts, the oldest first. An older period's room is only what the open span leaves.
 3. A soft period's pledges yield to its debts.
 4. An ended period's free size rolls over.
 
 During a raise, and a closed span's refund or end of a hold, the open span keeps just what it had until the older periods have settled. So they have what comes free first.
-A period rolls over no more in all than the balance lacked at its end. Otherwise a hold across the end would add to the balance once the next period had spent some.
+A period rolls over no more in all than the balance lacked at its end. Otherwise a hold across the end would add to the balance once the next period had spent some. For the same reason, the cap counts what the current period has used of the balance.
 
 ## What changed from the first design
 
@@ -59,7 +59,7 @@ Format 6 does not tell expired credit from taken-back credit, so both count as e
 
 ## Choices in the ledger
 
-- **A key's `decided_at` is its span number.** So no hold or record changed, and a restore can work from logs. The price is that a key in the millisecond of a close waits for the next one, and a claim that a close overtakes is made again. A holder can starve if closes come faster than its claims travel. Moving the ledger's time on instead was rejected, since many closes could push it ahead of the clock.
+- **A key's `decided_at` is its span number.** So no hold or record changed, and a restore can work from logs. The price is that a key in the millisecond of a close waits for the next one, and a claim that a close overtakes is made again. The next close then waits for it. Moving the ledger's time on instead was rejected, since many closes could push it ahead of the clock.
 - **Every call of a wallet gathers first.** Trying an event at both bounds of the open span would avoid that, and was left as speed work. So while a range is away, grants, take-backs, changes, refunds and the ends of older holds wait. In 0.6.0 grants, take-backs, cuts and refunds took effect and ended `unknown`, and a covered commit needed no other range.
 - **Usage travels in the totals of transfers**, which already survive loss, splits and merges. A census's sums would have needed the workspace to stand still.
 - **A take-back's `amount` leaves out what holds have pledged**, and a resend adds what they have given back. Any fixed amount is wrong if the hold then commits, or else if it is released.
@@ -80,7 +80,6 @@ Format 6 does not tell expired credit from taken-back credit, so both count as e
 ## What remains
 
 - A refund gives no room on a limit of 2^53 - 1. `used` never falls, so it would have to pass the greatest amount that clients can read.
-- A refund's claim tells 64 late reports apart. Older ones of the same limits and period count with the 64th, so they may give back another grant than paid.
 - The state budget refuses grants and PUTs, but not a refund that closes a span. Spans fold at a wallet's next event or change.
 - A split workspace's list of grants goes by a census. While a verdict on a closed span's hold is still uncopied, it can show another grant's share.
 - A replaced limit's row shows the `limit` of the wallet's last call, and not what its successor has spent since. Its bill is exact.

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** After a cut, a period's limit is the greater of its size plus grants, and used + held. */
+/** A cut stops at what is used and held of the size, and falls as holds end. It takes no grant. */
 class CutTest {
   private static final long HOUR_MS = 3_600_000;
 
