@@ -51,6 +51,7 @@ The model that then mended the ledger made these changes, after reading both. So
 | It goes on settling while overage changes, and not only while free room does. | The rules repeat until nothing changes. |
 | The rollover cap counts what the current period has used of the balance. | The rules let no hold add to the balance, and the simulation's audit demanded it. The ledger had the same fault, and both were changed. |
 | A subject's counter goes on only from a limit that stood in its current period. | limits.md says that a replacement counts from zero, and rule 5 shares only a period that still runs. |
+| No size rolls over into a balance that a deletion has taken back. | By rule 3, an ended period's debt reaches its own size, even if the limit is deleted. |
 | An override outlasts a PUT that changes only the softness. | **This follows the ledger**, which did so in 0.6.0 too. api/http.md said otherwise, and was changed. |
 | A subject's refund of an ended period shows under the live limit that counts alike. | **This follows the ledger**, whose change is in the changelog. |
 | A limit is not resumed once its subjects' counters have gone on in a period with another end. | **This follows the ledger**, which does so on purpose. api/http.md now says so. |

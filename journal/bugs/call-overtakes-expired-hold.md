@@ -7,13 +7,13 @@
 **Fix.** There are two rules, from cluster format 7.
 
 - In one range, nothing applies while such an *overrunning* hold of its workspace is overdue (`HoldTurns.overtakesAHold`). In an unsplit workspace with a wallet, that goes for any overdue hold.
-- In a split workspace, each range tells home the sum of its overruns by a census, whenever that sum has about doubled. Home keeps that much back (`DueOrder.keptForOverruns`). A call that needs it is granted only once every earlier hold is known to have ended.
+- In a split workspace, each range tells home the sum of its overruns by a census, whenever that sum has about doubled. Home keeps that much back (`DueOrder.keptForOverruns`). A call that needs it is granted only once every earlier hold is known to have ended. A cut or a new plan waits for that too.
 
-**Cost.** Calls get `busy` while a backlog of such holds is ended. While a range is away, the last of a budget is `busy`, up to twice the overruns. Beside holds from before a grant, so are the grants, and all of a soft limit. Throughput was not measured.
+**Cost.** Calls get `busy` while a backlog of such holds is ended. While a range is away, the last of a budget is `busy`, up to twice the overruns, and so is a cut. Beside holds from before a grant, so are the grants, and all of a soft limit. Throughput was not measured.
 
 **What failed.** At first home also put off covered ends in a workspace with no wallet. One of them waited for itself, and reads stopped. The reference showed that in one of 40,000 histories.
 
 **What stays open.** A range that is cut off from home still takes reports, and cannot tell them. Home's state is then the same whether or not a report came. So either such reports must fail, or home must refuse everything while any range is away, and both break the promise that ranges decide alone.
-For the same reason, soft work and work that fits the size do not wait for another range's expired hold that only frees room. In three of 65,000 histories, that changed the list of grants while other holds were open.
+For the same reason, soft work and work that fits the size do not wait for another range's expired hold that only frees room. In four of 115,000 histories, that changed the list of grants while other holds were open.
 
 **Test.** `ReferenceStoriesTest.aChargeRightAfterAnOutageWaitsForExpiredHolds` and `aTakeBackRightAfterAnOutageWaitsForExpiredHolds`. For a split workspace, see `DueOrderTest.whileARangeIsAwayOnlyWhatItsStreamsMayNeedIsBusy`. Each of the two classes has one open case that is expected to fail.

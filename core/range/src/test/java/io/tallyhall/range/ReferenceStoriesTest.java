@@ -438,4 +438,58 @@ class ReferenceStoriesTest {
         wait until 03:40, LAST_RANGE_AWAY
         """);
   }
+
+  @Test
+  void aCutRightAfterAnOutageWaitsForExpiredHolds() {
+    assertAgrees(
+        """
+        change to plan [tokens 1080 for life]
+        SPLIT
+        reserve k3 0 until 00:40
+        report k3 110
+        put tokens 560 for life
+        reserve k7 440 until 01:10
+        wait until 00:40, HOME_AWAY
+        EARLY
+        put tokens 0 for life
+        """);
+  }
+
+  @Test
+  void aSplitLosesNoRoomOfASubjectsRefund() {
+    assertAgrees(
+        """
+        change to plan [users 1700 for life each]
+        wait until 01:00
+        change to anchor 23:40 from 01:50
+        change to plan [users 1500/1h each]
+        charge k7 700 by bob
+        wait until 02:00
+        SPLIT
+        refund k7 100
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void whatAHoldFreesRollsOverOnceTheBalanceHasRoomAgain() {
+    assertAgrees(
+        """
+        change to plan [tokens 400/1h]
+        grant g1 300 expires 00:40
+        reserve k2 100 by bob until 01:30
+        reserve k3 500 by ann until 01:20
+        put tokens 1100/1h rollover 100
+        record k5 200 by ann
+        record k7 200 by ann
+        record k8 100 by bob
+        change to anchor 23:10 from 01:00
+        wait until 01:10
+        put tokens 200/1h
+        record k18 300 by ann
+        release k2
+        replace tokens 700/1h soft
+        wait until 02:00
+        """);
+  }
 }

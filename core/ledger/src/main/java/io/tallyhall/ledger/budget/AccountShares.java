@@ -3,7 +3,9 @@ package io.tallyhall.ledger.budget;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.limits.ChangeRule;
+import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
 
 /** Divides a workspace's account when its range splits, and joins two when they merge. */
 public final class AccountShares {
@@ -30,12 +32,24 @@ public final class AccountShares {
         }
         // The child may inherit holds of an ended period or a deleted limit, and must not end them
         // alone.
-        if (allotment.isGathered() || (limit.live() && allotment.period().endMs() > nowMs)) {
+        if (allotment.isGathered()
+            || (limit.live() && allotment.period().endMs() > nowMs)
+            || goesOnInASuccessor(parent, limit, allotment.period(), nowMs)) {
           child.periods(limit.id()).keep(allotment.divide(fraction));
         }
       }
     }
     return child;
+  }
+
+  /** A subject's refund needs such a period, to find the counter that has its work now. */
+  private static boolean goesOnInASuccessor(
+      Account parent, Limit limit, Period period, long nowMs) {
+    var own = new CounterKey(limit.id(), period.endMs());
+    CounterKey last = parent.limitSet.successors().last(own);
+    return !last.equals(own)
+        && last.periodEndMs() > nowMs
+        && parent.limitSet.limit(last.limit()).isOfFormat7();
   }
 
   /**

@@ -138,6 +138,7 @@ final class Purse {
         unsettled.get(i).relieveBySize();
         unsettled.subList(0, i + 1).forEach(Period::repay);
         if (size.balance != null
+            && size.balance.isLive()
             && unsettled.stream().skip(i + 1L).noneMatch(it -> it.size.equals(size))) {
           size.rollOver(size.balance, left(size.balance) + usedInThisPeriod(size.balance));
         }
