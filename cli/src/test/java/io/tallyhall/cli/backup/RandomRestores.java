@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Chooses the seeds of a test of random restores, and counts what it has compared. */
 final class RandomRestores {
@@ -25,6 +26,17 @@ final class RandomRestores {
                     && Instant.parse(doubt.periodStart()).toEpochMilli() < endMs
                     && (doubt.periodEnd() == null
                         || startMs < Instant.parse(doubt.periodEnd()).toEpochMilli()));
+  }
+
+  /** In short strides, so that nothing comes due during an outage. The clocks end alike. */
+  static void pass(long millis, MemoryAccess... clusters) {
+    long endMs = Stream.of(clusters).mapToLong(MemoryAccess::millis).max().orElseThrow() + millis;
+    for (MemoryAccess cluster : clusters) {
+      while (cluster.millis() < endMs) {
+        cluster.cluster.clock().advanceMillis(Math.min(200, endMs - cluster.millis()));
+        cluster.pause(10 * MemoryAccess.STEP_MS);
+      }
+    }
   }
 
   void count(String what) {

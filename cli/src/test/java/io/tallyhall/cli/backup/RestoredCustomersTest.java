@@ -1,5 +1,6 @@
 package io.tallyhall.cli.backup;
 
+import static io.tallyhall.cli.backup.RandomRestores.pass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Plan;
@@ -133,17 +134,6 @@ class RestoredCustomersTest {
       some.forEach(RandomCustomer::step);
     }
     pass(1_000, cluster);
-  }
-
-  /** In short strides, so that nothing comes due during an outage. The clocks end alike. */
-  private static void pass(long millis, MemoryAccess... clusters) {
-    long endMs = Stream.of(clusters).mapToLong(MemoryAccess::millis).max().orElseThrow() + millis;
-    for (MemoryAccess cluster : clusters) {
-      while (cluster.millis() < endMs) {
-        cluster.cluster.clock().advanceMillis(Math.min(200, endMs - cluster.millis()));
-        cluster.pause(10 * MemoryAccess.STEP_MS);
-      }
-    }
   }
 
   /** No period may end between the two clusters' reads. */

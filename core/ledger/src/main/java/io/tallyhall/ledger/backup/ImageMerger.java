@@ -16,8 +16,11 @@ import io.tallyhall.ledger.Subjects;
 import io.tallyhall.ledger.Version1;
 import io.tallyhall.ledger.budget.AbsorbedHolders;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.WholeAccount;
+import io.tallyhall.ledger.limits.LimitSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +58,10 @@ public final class ImageMerger {
   private final NavigableMap<Position, Set<String>> named = new TreeMap<>();
 
   private final Map<String, WorkspaceMerger> open = new LinkedHashMap<>();
+
+  /** Those of {@link #named} and {@link #open} whose home is lost. */
+  private final Set<String> homeless = new HashSet<>();
+
   private final Map<String, StoredVerdicts> verdicts = new HashMap<>();
   private final Map<String, AbsorbedHolders> absorbed = new HashMap<>();
   private final List<RestoreItem.OfRecord> copied = new ArrayList<>();
@@ -162,7 +169,8 @@ public final class ImageMerger {
     imageTimes.put(bounds.first(), 0L);
     behind.add(new Behind(bounds, 0, false));
     noteKeysCountedEarlier(bounds, 0);
-    if (!named.subMap(bounds.first(), true, bounds.last(), true).isEmpty()) {
+    for (Set<String> names : named.subMap(bounds.first(), true, bounds.last(), true).values()) {
+      homeless.addAll(names);
       evidence.noteLostHome();
     }
     return finishUpTo(bounds);
@@ -243,6 +251,7 @@ public final class ImageMerger {
               boolean within = Bounds.ofWorkspace(account.slot()).overlaps(used);
               if (within && account.hasHadLimits()) {
                 WorkspaceMerger workspace = workspace(account.name());
+                replaceLostHome(workspace);
                 // An image from before a split may be used twice, but its counters count once.
                 boolean counts = used.contains(account.first()) && !isCountedAtHome(account);
                 workspace.add(account, counts, image.timeMs());
@@ -269,6 +278,16 @@ public final class ImageMerger {
               }
               return within;
             });
+  }
+
+  /**
+   * Only home had the grants, the rollover and the earlier sizes. So the logs are replayed on the
+   * empty home with which the workspace began, as they are on any home that is behind its holders.
+   */
+  private void replaceLostHome(WorkspaceMerger workspace) {
+    if (homeless.remove(workspace.name())) {
+      workspace.add(new WholeAccount(workspace.name(), LimitSet.EMPTY, null).finish(0), true, 0);
+    }
   }
 
   private List<RestoreItem> addSubjects(Ledger image, Bounds used) {
@@ -309,6 +328,7 @@ public final class ImageMerger {
       Bounds bounds = Bounds.ofWorkspace(Position.home(name));
       if (bounds.last().compareTo(used.last()) <= 0) {
         open.remove(name);
+        homeless.remove(name);
         verdicts.remove(name);
         absorbed.remove(name);
         items.addAll(

@@ -261,6 +261,7 @@ final class WorkspaceMerger {
                       ? endsMs.getOrDefault(line.key(), Answer.NEVER)
                       : Answer.NEVER));
     }
+    doubtChangesThatHomeLacks();
     budgets.events().finish(log, input, biller.gaps().restoredAtMsAt(Position.home(name)));
     Trial replay = new LedgerReplay(name, budgets, input.timeMs(), doubts).run(report);
     report.changes +=
@@ -291,7 +292,6 @@ final class WorkspaceMerger {
     subjects.addItemsTo(items, input.timeMs());
     items.addAll(changeKeys.records(budgets.limitSet().version()));
     doubtBoundaries();
-    doubtChangesThatHomeLacks();
     if (report.keepsBillsOf.test(name)) {
       report.bills.computeIfAbsent(name, _ -> new Bills()).note(budgets, replay.ledger);
     }
@@ -368,7 +368,8 @@ final class WorkspaceMerger {
   }
 
   /**
-   * In a salvage, a holder may have seen a change whose takeover or end of credit only home had.
+   * In a salvage, a holder may have seen a change whose takeover or end of credit only home had. It
+   * must be called while the events are only those of the log.
    */
   private void doubtChangesThatHomeLacks() {
     LimitSet atHome = budgets.homes().limits();
@@ -380,7 +381,10 @@ final class WorkspaceMerger {
           budgets.homes().hasCredit(limit.name())
               || budgets.imagedLimits().namesakes(limit.name()).size() > 1;
       for (Period pause : limit.pauses().spans()) {
-        if (matters && pause.startMs() > budgets.homes().timeMs()) {
+        if (matters
+            && pause.startMs() > budgets.homes().timeMs()
+            && budgets.events().all().stream()
+                .noneMatch(it -> it.name.equals(limit.name()) && it.atMs == pause.startMs())) {
           doubts.add(
               limit.name(),
               pause.startMs(),
@@ -427,6 +431,10 @@ final class WorkspaceMerger {
   /** Names spans, since a lost part may have used periods of which no other part has a trace. */
   private void nameUnsurePeriods(long sinceMs) {
     List<MergedBudget> readable = budgets.periods().readable();
+    // One that is too old to read has still spent credit, if its calls are made again.
+    budgets.periods().all().stream()
+        .filter(it -> it.period.endMs() > Math.max(sinceMs, budgets.startMs()))
+        .forEach(it -> it.unsure = true);
     for (Limit limit : budgets.limitSet().limits()) {
       Period span = null;
       if (sinceMs < Long.MAX_VALUE) {
