@@ -18,17 +18,14 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 ### Bills
 
+- A replaced soft limit's hold can keep a refund's room from a later successor if the limit had no wallet, but not if it had one. ([story](reference.md#measured))
 - In seed 402 of `CallBackTest`, a split and an unsplit workspace left 120 units under different grants. ([story](exact-credit.md))
 - In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))
 - A benchmark beside 630 million keys counted answers that it did not expect, and did not say which. ([story](records-at-size.md))
 - In three upgrades from 0.6.0 under load, the credit of 15 workspaces was off by up to 473 units. That fits the bugs of 0.6.0, but none was traced.
-- Credit that paid while holds filled the size stays spent if it is taken back before those holds are released. Whether it should is undecided.
 - Until a split workspace's home announces a change of plan that has waited since 0.6.0, its other ranges may admit work under the former plan.
 - A new anchor just before a period ends may miss what a split workspace spends of the old limit's next period.
-- After a change of softness, a refund of the day before was once missing from a subject's `refunded`.
 - During an upgrade from 0.6.0, a PUT through a new node still dropped a `rollover` that it left out.
-- A limit that is added or deleted in a key's own millisecond may miss that key's refund.
-- After a limit is replaced, a refund's room may go to the old one.
 - A limit for each subject that is replaced and resumed in over 40 periods with no reset may forget idle users' oldest usage.
 - Late reports that meet over a thousand new limits may cost a subject with a full row some of its counters.
 - Until an upgrade from 0.6.0 has ended, a late report may still bill an expired hold that was released.

@@ -58,7 +58,10 @@ The model that then mended the ledger made these changes, after reading both. So
 
 An outage that ends at a hold's expiry now lasts 251 ms longer, since promises.md lets a hold count for a moment after it.
 
-RESULTS
+## Measured
+
+At 6a9e7859, 72 of 3,000 histories of the full mix differed. CI now runs 300 of that mix with nothing left out, and a planted bug in each of the five rules fails them.
+Seed 210620 still differs. There, a replaced soft limit's hold gets its pledge only when the wallet opens, and so takes a refund's room. The README's known issues have the other kinds of difference.
 
 ## What it leaves out
 
