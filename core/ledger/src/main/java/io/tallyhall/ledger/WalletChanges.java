@@ -58,11 +58,15 @@ record WalletChanges(Ledger ledger, Account home) {
   }
 
   private boolean prepare(String name, Predicate<Limit> needing) {
-    if (new HoldTurns(ledger, home, ledger.timeMs()).overtakesAHold(ledger.timeMs())) {
+    if (overtakesAHold()) {
       return false;
     }
     return !ledger.usesFormat7()
         || opener().prepare(name, needing, home.isShared() ? 0 : throughMs(ledger.timeMs()));
+  }
+
+  private boolean overtakesAHold() {
+    return new HoldTurns(ledger, home, ledger.timeMs()).overtakesAHold(ledger.timeMs());
   }
 
   void endAllCredit() {
@@ -91,9 +95,10 @@ record WalletChanges(Ledger ledger, Account home) {
   private Outcome takeBack(String name, String key) {
     boolean replayed =
         home.wallets().having(name, key).filter(it -> it.isTakenBack(key)).isPresent();
-    if (!replayed
-        && (home.changeDueAtMs() <= ledger.timeMs()
-            || !prepare(name, limit -> home.wallets().knowsGrant(limit, key)))) {
+    if (replayed
+        ? overtakesAHold()
+        : home.changeDueAtMs() <= ledger.timeMs()
+            || !prepare(name, limit -> home.wallets().knowsGrant(limit, key))) {
       return Outcome.Plain.SHORT;
     }
     Wallet wallet = home.wallets().having(name, key).orElse(null);

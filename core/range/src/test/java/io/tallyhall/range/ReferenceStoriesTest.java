@@ -492,4 +492,33 @@ class ReferenceStoriesTest {
         wait until 02:00
         """);
   }
+
+  @Test
+  void replicasAgreeOnASplitBesideASubjectsEndedPeriod() {
+    assertAgrees(
+        """
+        change to plan [tokens 440/1h, users 460/1h each]
+        wait until 01:50
+        change to anchor 22:40
+        wait until 02:00
+        NEW_LEADERS
+        SPLIT
+        """);
+  }
+
+  @Test
+  void aResentTakeBackWaitsForExpiredHolds() {
+    assertAgrees(
+        """
+        change to plan [tokens 1330/1h]
+        reserve k1 340 until 00:20
+        record k2 780
+        grant g1 500 expires never
+        reserve k8 360 until 01:50
+        take back g1
+        wait until 02:00, LAST_RANGE_AWAY
+        EARLY
+        take back g1
+        """);
+  }
 }

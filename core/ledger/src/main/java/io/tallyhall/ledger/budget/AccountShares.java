@@ -32,10 +32,10 @@ public final class AccountShares {
         }
         // The child may inherit holds of an ended period or a deleted limit, and must not end them
         // alone.
-        if (allotment.isGathered()
-            || (limit.live() && allotment.period().endMs() > nowMs)
-            || goesOnInASuccessor(parent, limit, allotment.period(), nowMs)) {
+        if (allotment.isGathered() || (limit.live() && allotment.period().endMs() > nowMs)) {
           child.periods(limit.id()).keep(allotment.divide(fraction));
+        } else if (goesOnInASuccessor(parent, limit, allotment.period(), nowMs)) {
+          child.periods(limit.id()).keep(Allotment.unspent(allotment.period(), Pool.NONE, 0));
         }
       }
     }
