@@ -5,6 +5,7 @@ from __future__ import annotations
 import base64
 import hashlib
 import json
+import select
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -206,6 +207,37 @@ def test_nginx_passes_on_a_charged_request_whose_user_has_left(cluster: Cluster)
             basic = base64.b64encode(b"ann:secret").decode()
             user.request("GET", "/", headers={"Authorization": f"Basic {basic}"})
             until(served.is_set)
+
+
+def test_nginx_charges_nothing_until_the_body_is_whole(cluster: Cluster, workspace: str) -> None:
+    user = HTTPConnection("127.0.0.1", PROXY_PORT)
+    basic = base64.b64encode(b"ann:secret").decode()
+    headers = {"Authorization": f"Basic {basic}", "Content-Length": "9", "Expect": "100-continue"}
+    with proxy("nginx.conf", cluster, workspace):
+        user.request("POST", "/", headers=headers)
+        assert b"100 Continue" in user.sock.recv(100)
+        user.close()
+        assert ask("bob").code == 200
+    assert cluster.bill(workspace) == 1
+
+
+def test_nginx_withdraws_a_charge_that_frozen_nodes_make_later(cluster: Cluster) -> None:
+    withdrawn = threading.Event()
+
+    class FrozenWhileNginxIsHasty(BaseHTTPRequestHandler):
+        def do_HEAD(self) -> None:
+            has_hung_up = select.select([self.connection], [], [], 2)[0]
+            if not has_hung_up and "unserved=true" in self.path:
+                withdrawn.set()
+                self.send_response(202)
+                self.end_headers()
+
+    with serving(FrozenWhileNginxIsHasty) as gate:
+        gate.socket = cluster.as_a_node().wrap_socket(gate.socket, server_side=True)
+        edits = {f"10.0.0.{node}:7400": f"127.0.0.1:{gate.server_port}" for node in (1, 2, 3)}
+        with proxy("nginx.conf", cluster, "acme", {**edits, "timeout 3s": "timeout 20ms"}):
+            assert ask("ann").code == 503
+    assert withdrawn.is_set()
 
 
 def test_nginx_passes_over_a_node_that_cannot_decide(cluster: Cluster, workspace: str) -> None:

@@ -5,14 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallyhall.api.Request;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,7 @@ public final class Backlog {
 
   private static final int HEAP_BYTES_PER_BYTE = 32;
   private static final int MOST_PER_FILE = 1_024;
+  private static final long MOST_WAIT_FOR_DISK_MS = 1_000;
 
   public final LongAdder open = new LongAdder();
   public final LongAdder refunded = new LongAdder();
@@ -40,27 +45,28 @@ public final class Backlog {
 
   private final FollowUpFiles files;
   private final SpareCopies copies;
+  private final FollowUpClock clock;
   private final Queue<FollowUp> unwritten = new LinkedBlockingQueue<>();
   private final Queue<Path> finished = new ConcurrentLinkedQueue<>();
   private volatile long storedBytes;
-  private volatile long clockErrorMs;
-  private boolean isDiskFailing;
+  private volatile CompletableFuture<Void> nextFlush = new CompletableFuture<>();
+  private long nextWarningNanos = System.nanoTime();
   private boolean isClosed;
 
-  public Backlog(long heapBytes, Path dataFolder) throws IOException {
+  public Backlog(long heapBytes, Path dataFolder, LongSupplier freeDiskBytes) throws IOException {
     mostOpen = heapBytes / HEAP_BYTES_PER_BYTE / FOLLOW_UP_BYTES;
-    files = new FollowUpFiles(dataFolder.resolve(FOLDER));
+    files = new FollowUpFiles(dataFolder.resolve(FOLDER), freeDiskBytes);
+    clock = new FollowUpClock(dataFolder.resolve(FOLDER));
     copies = new SpareCopies(files, finished::add);
     storedBytes = files.bytes();
   }
 
-  /** A range judges a record's age by the cluster's time, and this machine's clock may be wrong. */
   public void noteClusterTime(long nowMs) {
-    clockErrorMs = System.currentTimeMillis() - nowMs;
+    clock.set(nowMs);
   }
 
   long nowMs() {
-    return System.currentTimeMillis() - clockErrorMs;
+    return clock.nowMs();
   }
 
   public long inMemory() {
@@ -75,18 +81,18 @@ public final class Backlog {
     return open.sum() < mostOpen;
   }
 
-  /** Counts it as open. Returns what to run once it has ended. */
-  Runnable takeIntoMemory(FollowUp followUp) {
-    open.increment();
+  /** For the run after a kill. Returns what to run once the call has ended. */
+  Runnable keepCopy(FollowUp followUp) {
     return copies.keep(followUp);
   }
 
-  void store(FollowUp followUp) {
-    if (unwritten.size() < mostOpen) {
-      unwritten.add(followUp);
-    } else {
+  /** Returns false if it had to give the call up. */
+  boolean store(FollowUp followUp) {
+    if (unwritten.size() >= mostOpen) {
       abandon(followUp, "there is no room in memory or on disk");
+      return false;
     }
+    return unwritten.add(followUp);
   }
 
   /** For one that takes memory already. */
@@ -106,25 +112,50 @@ public final class Backlog {
         call.amounts());
   }
 
-  /** Waits for the disk. What it fails to write is kept for the next call. */
+  /** Completes once all calls so far are on disk, unless the disk fails or stalls. */
+  public CompletableFuture<Void> nextFlush() {
+    return nextFlush;
+  }
+
+  /** Waits for the disk. What it fails to write or delete is kept for the next call. */
   public synchronized void flush() {
+    CompletableFuture<Void> flushed = nextFlush;
+    nextFlush =
+        new CompletableFuture<Void>()
+            .completeOnTimeout(null, MOST_WAIT_FOR_DISK_MS, TimeUnit.MILLISECONDS);
+    // A copy must outlast the writing of the file that takes its place.
+    int due = finished.size();
+    write();
+    flushed.complete(null);
+    for (int i = 0; i < due; i++) {
+      delete(finished.remove());
+    }
+    storedBytes = files.bytes();
+  }
+
+  private void delete(Path file) {
     try {
-      while (!finished.isEmpty()) {
-        files.delete(finished.remove());
-      }
+      files.delete(file);
+    } catch (IOException e) {
+      finished.add(file);
+      warnOnceAMinute(e);
+    }
+  }
+
+  private void write() {
+    try {
       while (!unwritten.isEmpty()) {
         List<FollowUp> batch = unwritten.stream().limit(MOST_PER_FILE).toList();
         files.write(batch);
         batch.forEach(_ -> unwritten.remove());
-        isDiskFailing = false;
       }
       if (!isClosed) {
         copies.write(MOST_PER_FILE);
+        clock.noteIfDue();
       }
     } catch (IOException e) {
-      warnOnce(e);
+      warnOnceAMinute(e);
     }
-    storedBytes = files.bytes();
   }
 
   /** The last flush of the process. */
@@ -148,33 +179,37 @@ public final class Backlog {
 
   /** Hands out stored follow-ups, if they fit, each with what to run once it has ended. */
   public synchronized void resume(BiConsumer<FollowUp, Runnable> taker) {
-    while (hasRoomInMemory() && files.hasUnread()) {
+    // By a slow clock, an old record would pass for young, and could be billed twice.
+    while (clock.isSet() && hasRoomInMemory() && files.hasUnread()) {
       Path file = files.nextUnread();
+      List<FollowUp> batch;
       try {
-        List<FollowUp> batch = files.begin(file);
-        var left = new AtomicInteger(batch.size());
-        Runnable ended =
-            () -> {
-              if (left.decrementAndGet() == 0) {
-                finished.add(file);
-              }
-            };
-        open.add(batch.size());
-        batch.forEach(followUp -> taker.accept(followUp.resumedAt(nowMs()), ended));
+        batch = files.begin(file);
+      } catch (NoSuchFileException | RuntimeException e) {
+        abandoned.increment();
+        log.error("The gateways' calls in {} are lost, since it is damaged or gone", file, e);
+        finished.add(file);
+        continue;
       } catch (IOException e) {
         files.readLater(file);
-        warnOnce(e);
+        warnOnceAMinute(e);
         return;
-      } catch (RuntimeException e) {
-        abandoned.increment();
-        log.error("The gateways' calls in {} are lost, since it is damaged", file, e);
       }
+      var left = new AtomicInteger(batch.size());
+      Runnable ended =
+          () -> {
+            if (left.decrementAndGet() == 0) {
+              finished.add(file);
+            }
+          };
+      open.add(batch.size());
+      batch.forEach(followUp -> taker.accept(followUp.resumedAt(nowMs()), ended));
     }
   }
 
-  private void warnOnce(IOException failure) {
-    if (!isDiskFailing) {
-      isDiskFailing = true;
+  private void warnOnceAMinute(IOException failure) {
+    if (System.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
       log.warn("Cannot keep the gateways' unfinished calls on disk", failure);
     }
   }

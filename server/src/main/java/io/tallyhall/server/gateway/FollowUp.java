@@ -23,8 +23,10 @@ public record FollowUp(
     return new FollowUp(request, nowMs, unconfirmedToken, false);
   }
 
-  static FollowUp refundOf(Request.Decide charge, long nowMs) {
-    return of(Request.Decide.refund(charge.workspace(), charge.key(), Amounts.NONE), null, nowMs);
+  /** For a charge that was allowed. */
+  FollowUp asRefund() {
+    return of(
+        Request.Decide.refund(request.workspace(), request.key(), Amounts.NONE), null, takenAtMs);
   }
 
   FollowUp inDoubtIf(boolean mayHaveTakenEffect) {

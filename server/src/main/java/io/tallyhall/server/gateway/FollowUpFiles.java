@@ -1,19 +1,20 @@
 package io.tallyhall.server.gateway;
 
-import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.server.runtime.DurableFiles;
+import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
-import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
-import java.util.zip.CRC32C;
+import java.util.function.LongSupplier;
 
 /** A folder with a file for each batch of follow-ups. One thread at a time may use it. */
 final class FollowUpFiles {
@@ -22,12 +23,21 @@ final class FollowUpFiles {
   private static final long MOST_BYTES = 1L << 30;
   private static final int BLOCK_BYTES = 4_096;
 
+  /** With less free disk, a node decides no new key, and keeps the rest for settlements. */
+  private static final long RESERVE_BYTES = StorageSettings.DEFAULT.reserveBytes();
+
   private final Path folder;
+  private final LongSupplier freeDiskBytes;
   private final Queue<Path> unread = new ArrayDeque<>();
+
+  /** By the name that each file has once it is begun. */
+  private final Map<Path, Long> sizes = new HashMap<>();
+
   private long bytes;
 
-  FollowUpFiles(Path folder) throws IOException {
+  FollowUpFiles(Path folder, LongSupplier freeDiskBytes) throws IOException {
     this.folder = folder;
+    this.freeDiskBytes = freeDiskBytes;
     if (!Files.notExists(folder)) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + SUFFIX)) {
         for (Path file : files) {
@@ -48,7 +58,7 @@ final class FollowUpFiles {
   /** For calls that this run is sending, so only a later run reads the file. */
   Path writeBegun(List<FollowUp> batch) throws IOException {
     Path file = write(batch, BEGUN_SUFFIX);
-    bytes += Files.size(file) + BLOCK_BYTES;
+    count(file);
     return file;
   }
 
@@ -56,15 +66,19 @@ final class FollowUpFiles {
     if (bytes >= MOST_BYTES) {
       throw new IOException(folder + " has reached its bound of 1 GiB");
     }
-    byte[] calls = new ByteWriter().list(batch, FollowUp::write).toArray();
-    byte[] checked = new ByteWriter().bytes(calls).fixed64(checksum(calls)).toArray();
-    Path file = DurableFiles.createFolder(folder).resolve(UUID.randomUUID() + suffix);
-    try {
-      DurableFiles.replace(file, Base64.getEncoder().encodeToString(checked));
-    } finally {
-      Files.deleteIfExists(DurableFiles.draftOf(file));
+    if (freeDiskBytes.getAsLong() < bytesToLeaveFree()) {
+      throw new IOException(folder + " may take no more of a disk that is nearly full");
     }
-    return file;
+    return CheckedFiles.write(
+        folder, UUID.randomUUID() + suffix, new ByteWriter().list(batch, FollowUp::write));
+  }
+
+  /**
+   * The files may borrow a quarter of the reserve. Any more must leave room to decide their calls,
+   * since nothing else makes them go.
+   */
+  private long bytesToLeaveFree() {
+    return bytes < RESERVE_BYTES / 4 ? RESERVE_BYTES / 2 : 2 * RESERVE_BYTES;
   }
 
   boolean hasUnread() {
@@ -84,14 +98,9 @@ final class FollowUpFiles {
    * unchecked exception if the file is damaged.
    */
   List<FollowUp> begin(Path file) throws IOException {
-    var in = new ByteReader(Base64.getDecoder().decode(Files.readAllBytes(file)));
-    byte[] calls = in.bytes();
-    if (in.fixed64() != checksum(calls)) {
-      throw new IllegalArgumentException("its checksum is wrong");
-    }
     Path begun = asBegun(file);
     List<FollowUp> batch =
-        new ByteReader(calls).list(call -> FollowUp.read(call).inDoubtIf(file.equals(begun)));
+        CheckedFiles.read(file).list(call -> FollowUp.read(call).inDoubtIf(file.equals(begun)));
     Files.move(file, begun, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.sync(folder);
     return batch;
@@ -105,19 +114,20 @@ final class FollowUpFiles {
   }
 
   void delete(Path file) throws IOException {
-    long size = Files.size(asBegun(file));
-    Files.delete(asBegun(file));
-    bytes -= size + BLOCK_BYTES;
+    Files.deleteIfExists(file);
+    Files.deleteIfExists(asBegun(file));
+    bytes -= sizes.getOrDefault(asBegun(file), 0L);
+    sizes.remove(asBegun(file));
   }
 
   private void enter(Path file) throws IOException {
-    bytes += Files.size(file) + BLOCK_BYTES;
+    count(file);
     unread.add(file);
   }
 
-  private static long checksum(byte[] calls) {
-    var sum = new CRC32C();
-    sum.update(calls);
-    return sum.getValue();
+  private void count(Path file) throws IOException {
+    long size = Files.size(file) + BLOCK_BYTES;
+    sizes.put(asBegun(file), size);
+    bytes += size;
   }
 }

@@ -2,6 +2,7 @@ package io.tallyhall.server.gateway;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.server.security.Access;
 import java.util.ArrayDeque;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Finishes, on one I/O thread, the calls whose proxy has stopped waiting. */
 final class FollowUps {
@@ -49,13 +51,22 @@ final class FollowUps {
     this.accessOfHash = accessOfHash;
   }
 
-  /** Sends it until it is decided. A finish-only charge that turns out allowed is then refunded. */
-  void add(FollowUp followUp) {
-    if (!stopped && backlog.hasRoomInMemory()) {
-      begin(followUp, false, backlog.takeIntoMemory(followUp));
-    } else {
-      backlog.store(followUp);
+  /** Dates a call, which must not have been sent yet. */
+  FollowUp take(Request.Decide call, @Nullable String unconfirmedToken) {
+    return FollowUp.of(call, unconfirmedToken, backlog.nowMs());
+  }
+
+  /**
+   * Sends it until it is decided. A finish-only charge that turns out allowed is then refunded.
+   * Returns false if there is no room for it.
+   */
+  boolean add(FollowUp followUp) {
+    if (stopped || !backlog.hasRoomInMemory()) {
+      return backlog.store(followUp);
     }
+    backlog.open.increment();
+    begin(followUp, false, backlog.keepCopy(followUp));
+    return true;
   }
 
   /** For one that the backlog counts as open. */
@@ -124,7 +135,7 @@ final class FollowUps {
         waiting.add(task);
         cluster.after(PAUSE_MS, this::sendNext);
       } else if (answer.status() == Status.ALLOWED) {
-        task.followUp = FollowUp.refundOf(task.followUp.request(), backlog.nowMs());
+        task.followUp = task.followUp.asRefund();
         send(task);
       } else {
         if (answer.status() == Status.REFUNDED) {

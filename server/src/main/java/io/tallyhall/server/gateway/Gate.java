@@ -11,9 +11,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.SubjectKey;
 import io.tallyhall.server.gateway.GateCall.Kind;
 import io.tallyhall.server.security.Access;
-import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -30,6 +28,10 @@ public final class Gate {
   private static final Answer STOPPING =
       new Answer.Retry(
           Status.BUSY, Answer.Retry.nothingCharged("busy: this node is stopping"), 100, null);
+  public static final Answer GIVEN_UP =
+      unknown("the call is not known to be done, and this node has no room to keep it");
+
+  private record Undecided(FollowUp followUp, Runnable dropCopy) {}
 
   private final ClusterLink cluster;
   private final Backlog backlog;
@@ -37,7 +39,7 @@ public final class Gate {
   private final String idPrefix = UUID.randomUUID() + "-";
 
   /** Those that would need a follow-up if no answer came. */
-  private final Set<Request.Decide> undecided = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final IdentityHashMap<Request.Decide, Undecided> undecided = new IdentityHashMap<>();
 
   private long ids;
   private boolean stopped;
@@ -82,7 +84,10 @@ public final class Gate {
       done.accept(STOPPING);
     } else if (isRecord || callerWaits.getAsBoolean()) {
       if (isRecord || call.requestId() == null) {
-        undecided.add(request);
+        FollowUp followUp = followUps.take(request, null);
+        // A charge's copy could have the next run refund a request that was served.
+        Runnable dropCopy = isRecord ? backlog.keepCopy(followUp) : () -> {};
+        undecided.put(request, new Undecided(followUp, dropCopy));
       }
       cluster.send(request, isRecord ? () -> true : callerWaits, done);
     } else {
@@ -91,31 +96,40 @@ public final class Gate {
   }
 
   /** Returns what to tell the proxy of that answer. Call it once, just before telling it. */
-  public Answer conclude(
-      GateCall call, Request.Decide request, Answer answer, boolean callerWaits) {
-    boolean isLeftToNextRun = undecided.remove(request) && stopped;
-    if (isLeftToNextRun) {
+  public Answer conclude(Request.Decide request, Answer answer, boolean callerWaits) {
+    Undecided call = undecided.remove(request);
+    if (call == null) {
+      // A proxy with its own id may have asked another node meanwhile, and served the request.
+      return answer;
+    } else if (stopped) {
       return unknown("this node is stopping, and will finish the call when it is back");
-    } else if (call.kind() == Kind.RECORD) {
-      return answer instanceof Answer.Retry
-          ? followUp(
-              FollowUp.of(request, null, backlog.nowMs())
-                  .inDoubtIf(answer.status() == Status.UNKNOWN))
-          : answer;
     }
-    // A proxy with its own id may have asked another node meanwhile, and served the request.
-    return call.requestId() == null ? afterCharge(request, answer, callerWaits) : answer;
+    Answer told =
+        request.op() == Op.RECORD
+            ? afterRecord(call.followUp, answer)
+            : afterCharge(call.followUp, answer, callerWaits);
+    call.dropCopy.run();
+    return told;
   }
 
-  private Answer afterCharge(Request.Decide charge, Answer answer, boolean callerWaits) {
+  private Answer afterRecord(FollowUp record, Answer answer) {
+    return answer instanceof Answer.Retry
+        ? followUp(record.inDoubtIf(answer.status() == Status.UNKNOWN))
+        : answer;
+  }
+
+  private Answer afterCharge(FollowUp charge, Answer answer, boolean callerWaits) {
+    boolean isKept;
     if (answer.status() == Status.UNKNOWN) {
-      followUps.add(FollowUp.of(charge, null, backlog.nowMs()));
+      isKept = followUps.add(charge);
     } else if (answer.status() == Status.ALLOWED && !callerWaits) {
-      followUps.add(FollowUp.refundOf(charge, backlog.nowMs()));
+      isKept = followUps.add(charge.asRefund());
     } else {
       return answer;
     }
-    return unknown("no decision came in time; this node will refund whatever it charged");
+    return isKept
+        ? unknown("no decision came in time; this node will refund whatever it charged")
+        : GIVEN_UP;
   }
 
   /**
@@ -124,12 +138,13 @@ public final class Gate {
    * @param unconfirmedToken the hash of a token that must first turn out to allow the call
    */
   public Answer followUp(Request.Decide request, @Nullable String unconfirmedToken) {
-    return followUp(FollowUp.of(request, unconfirmedToken, backlog.nowMs()));
+    return followUp(followUps.take(request, unconfirmedToken));
   }
 
   private Answer followUp(FollowUp call) {
-    followUps.add(call);
-    return unknown("the call is not known to be done yet; this node will go on trying");
+    return followUps.add(call)
+        ? unknown("the call is not known to be done yet; this node will go on trying")
+        : GIVEN_UP;
   }
 
   /** Takes one that {@link Backlog#resume} has handed out. */
@@ -140,10 +155,7 @@ public final class Gate {
   /** Gives every unfinished call to the backlog. None of their charges is called allowed later. */
   public void stop() {
     stopped = true;
-    followUps.stop(
-        undecided.stream()
-            .map(request -> FollowUp.of(request, null, backlog.nowMs()).inDoubtIf(true))
-            .toList());
+    followUps.stop(undecided.values().stream().map(call -> call.followUp.inDoubtIf(true)).toList());
   }
 
   private static Answer unknown(String message) {

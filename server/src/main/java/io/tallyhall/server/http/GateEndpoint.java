@@ -12,6 +12,7 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
+import io.tallyhall.server.gateway.Gate;
 import io.tallyhall.server.gateway.GateCall;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.security.Access;
@@ -145,7 +146,9 @@ final class GateEndpoint {
     if (!told.key().isEmpty()) {
       headers.add(GateAnswer.KEY_HEADER, new AsciiString(told.key().getBytes(UTF_8), false));
     }
-    if (unserved && told.answer().status() == Status.UNKNOWN) {
+    if (unserved
+        && told.answer().status() == Status.UNKNOWN
+        && !told.answer().equals(Gate.GIVEN_UP)) {
       // The proxy need not try another node.
       return response.setStatus(HttpResponseStatus.ACCEPTED);
     }

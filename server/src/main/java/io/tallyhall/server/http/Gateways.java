@@ -52,7 +52,9 @@ public final class Gateways {
 
   public Gateways(Tokens tokens, Metrics metrics, Path dataFolder) throws IOException {
     this.tokens = tokens;
-    backlog = new Backlog(Runtime.getRuntime().maxMemory(), dataFolder);
+    backlog =
+        new Backlog(
+            Runtime.getRuntime().maxMemory(), dataFolder, dataFolder.toFile()::getUsableSpace);
     metrics.gauge(
         "gateway_follow_ups", "Calls that this node is finishing for a proxy", backlog::inMemory);
     metrics.gauge("gateway_stored_bytes", "Follow-ups that wait on disk", backlog::storedBytes);
@@ -163,7 +165,13 @@ public final class Gateways {
       hasServed = true;
     }
     if (unconfirmedToken != null || call.kind() == GateCall.Kind.WITHDRAWAL) {
-      done.accept(GateAnswer.refusing(own.gate.followUp(request, unconfirmedToken)));
+      GateAnswer taken = GateAnswer.refusing(own.gate.followUp(request, unconfirmedToken));
+      // Until then, a kill makes nginx ask another node.
+      var _ =
+          backlog
+              .nextFlush()
+              .thenRunAsync(() -> done.accept(taken), thread)
+              .exceptionally(Gateways::logFailure);
       return;
     }
     deciding.increment();
@@ -185,7 +193,7 @@ public final class Gateways {
                       wait,
                       (rateLimit, waitMs) -> {
                         Answer told =
-                            own.gate.conclude(call, request, decision, callerWaits.getAsBoolean());
+                            own.gate.conclude(request, decision, callerWaits.getAsBoolean());
                         deciding.decrement();
                         done.accept(
                             new GateAnswer(

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GateTest {
   private static final Amounts ONE = Amounts.of("requests", 1);
@@ -29,6 +28,7 @@ class GateTest {
   private static final Answer BUSY = new Answer.Retry(Status.BUSY, "", 0, null);
   private static final Answer UNKNOWN = new Answer.Retry(Status.UNKNOWN, "", 0, null);
   private static final long HEAP_FOR_THREE = 3 * 65_536;
+  private static final long DAY_MS = 86_400_000;
 
   private final List<Status> told = new ArrayList<>();
   private ScriptedCluster cluster;
@@ -37,6 +37,7 @@ class GateTest {
   private Gate gate;
   private Access access = Tokens.IN_DOUBT;
   private boolean waits = true;
+  private long freeDiskBytes = Long.MAX_VALUE;
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
@@ -45,8 +46,13 @@ class GateTest {
   }
 
   private void startNode(long heapBytes) throws IOException {
+    startInAnOutage(heapBytes);
+    backlog.noteClusterTime(System.currentTimeMillis());
+  }
+
+  private void startInAnOutage(long heapBytes) throws IOException {
     cluster = new ScriptedCluster();
-    backlog = new Backlog(heapBytes, data);
+    backlog = new Backlog(heapBytes, data, () -> freeDiskBytes - backlog.storedBytes());
     gate = new Gate(cluster, backlog, _ -> access);
   }
 
@@ -88,7 +94,7 @@ class GateTest {
         call,
         request,
         () -> waits,
-        answer -> told.add(gate.conclude(call, request, answer, waits).status()));
+        answer -> told.add(gate.conclude(request, answer, waits).status()));
     return request;
   }
 
@@ -215,7 +221,7 @@ class GateTest {
     cluster.pass(FollowUps.PAUSE_MS);
 
     assertThat(answerAll()).containsExactlyInAnyOrderElementsOf(keys);
-    assertThat(data.resolve(Backlog.FOLDER)).isEmptyDirectory();
+    assertThat(data.resolve(Backlog.FOLDER)).isDirectoryNotContaining("glob:**.calls*");
     assertThat(backlog.storedBytes()).isZero();
   }
 
@@ -249,7 +255,7 @@ class GateTest {
 
     assertThat(told).containsExactly(Status.UNKNOWN, Status.UNKNOWN);
     assertThat(answerAll()).containsExactlyInAnyOrder(inDoubt.key(), underWay.key(), record.key());
-    assertThat(data.resolve(Backlog.FOLDER)).isEmptyDirectory();
+    assertThat(data.resolve(Backlog.FOLDER)).isDirectoryNotContaining("glob:**.calls*");
   }
 
   @Test
@@ -261,7 +267,7 @@ class GateTest {
     killAfterAFlush();
 
     assertThat(answerAll()).containsExactlyInAnyOrder(inDoubt.key(), record.key());
-    assertThat(data.resolve(Backlog.FOLDER)).isEmptyDirectory();
+    assertThat(data.resolve(Backlog.FOLDER)).isDirectoryNotContaining("glob:**.calls*");
   }
 
   @Test
@@ -274,7 +280,6 @@ class GateTest {
   }
 
   @Test
-  @ExpectedToFail("a call is written down only once its first attempts have failed")
   void theNextRunBillsARecordThatAKillMetUnderWay() throws IOException {
     Decide record = ask(Kind.RECORD, "acme", null);
     killAfterAFlush();
@@ -328,12 +333,35 @@ class GateTest {
 
   @Test
   void aStoredRecordIsDatedByTheClustersTime() throws IOException {
-    long dayMs = 86_400_000;
-    long tomorrowMs = System.currentTimeMillis() + dayMs;
-    backlog.noteClusterTime(tomorrowMs + dayMs);
+    long tomorrowMs = System.currentTimeMillis() + DAY_MS;
+    backlog.noteClusterTime(tomorrowMs + DAY_MS);
     recordAnswered(UNKNOWN, BUSY);
 
     assertThat(sentByTheNextRun().getFirst().firstSentAtMs()).isGreaterThan(tomorrowMs);
+  }
+
+  @Test
+  void aSlowClockDatesNoRecordBeforeTheTimeThatTheLastRunKnew() throws IOException {
+    long clusterMs = System.currentTimeMillis() + 2 * DAY_MS;
+    backlog.noteClusterTime(clusterMs);
+    backlog.flush();
+    startInAnOutage(HEAP_FOR_THREE);
+    recordAnswered(UNKNOWN, BUSY);
+
+    assertThat(sentByTheNextRun().getFirst().firstSentAtMs()).isGreaterThanOrEqualTo(clusterMs);
+  }
+
+  @Test
+  void aSlowClockCannotMakeAnOldRecordPassForYoung() throws IOException {
+    recordAnswered(BUSY, BUSY);
+    gate.stop();
+    backlog.close();
+    startInAnOutage(HEAP_FOR_THREE);
+    backlog.resume(gate::resume);
+    backlog.noteClusterTime(System.currentTimeMillis() + 2 * DAY_MS);
+    backlog.resume(gate::resume);
+
+    assertThat(((Decide) cluster.answer(COMMITTED)).firstSentAtMs()).isPositive();
   }
 
   private Decide recordAnswered(Answer... answers) {
@@ -355,7 +383,7 @@ class GateTest {
     gate.stop();
     restart();
     try (var files = Files.list(data.resolve(Backlog.FOLDER))) {
-      Path file = files.findAny().orElseThrow();
+      Path file = files.filter(each -> each.toString().endsWith(".calls")).findAny().orElseThrow();
       byte[] text = Files.readAllBytes(file);
       text[60] = (byte) (text[60] == 'Y' ? 'Z' : 'Y');
       Files.write(file, text);
@@ -363,6 +391,38 @@ class GateTest {
 
     assertThat(answerAll()).isEmpty();
     assertThat(backlog.abandoned.sum()).isEqualTo(1);
+    backlog.flush();
+    assertThat(backlog.storedBytes()).isZero();
+  }
+
+  @Test
+  void aFileThatCannotBeDeletedIsTriedAgain() throws IOException {
+    ask(Kind.RECORD, "acme", null);
+    backlog.flush();
+    Path folder = data.resolve(Backlog.FOLDER);
+    Path away = Files.move(folder, data.resolve("away"));
+    Files.createFile(folder);
+    answerAll();
+    assertThat(backlog.storedBytes()).isPositive();
+    Files.delete(folder);
+    Files.move(away, folder);
+    backlog.flush();
+
+    assertThat(backlog.storedBytes()).isZero();
+    assertThat(folder).isDirectoryNotContaining("glob:**.calls*");
+  }
+
+  @Test
+  void theFilesLeaveHalfOfTheDisksReserve() {
+    freeDiskBytes = (128 << 20) + 10_000;
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      answers.add(gate.followUp(recordOf("r" + i, ONE), null));
+      backlog.flush();
+    }
+
+    assertThat(backlog.storedBytes()).isBetween(10_000L, 15_000L);
+    assertThat(answers).filteredOn(Gate.GIVEN_UP::equals).hasSize(20 - answerAll().size());
   }
 
   @Test
