@@ -244,6 +244,10 @@ public record Limit(
     return pauses.isOngoing() ? lastSwitchMs() : Answer.NEVER;
   }
 
+  boolean differsInSoftnessFrom(Limit other) {
+    return spec.soft() != other.spec.soft();
+  }
+
   public boolean hasAlerts() {
     return spec.extras().hasAlerts();
   }

@@ -33,8 +33,7 @@ record Peaks(LimitSet limitSet, Limit put, Period current, long nowMs) {
       away = limitSet.successors().after(away);
     }
     // Holds take none of a soft size, so even a smaller one may have repaid more than a hard one.
-    ended.removeIf(
-        peak -> peak.size() <= put.size() && (put.spec().soft() || !peak.hadOtherSoftness()));
+    ended.removeIf(peak -> peak.size() <= put.size() && !peak.hadOtherSoftness());
     List<Peak> kept = requireNonNull(put.sizes()).peaks();
     for (Peak peak : ended.stream().sorted(Comparator.comparingLong(Peak::cutIn)).toList()) {
       kept = peak.after(kept, current.startMs());
@@ -54,7 +53,7 @@ record Peaks(LimitSet limitSet, Limit put, Period current, long nowMs) {
                 it.cutIn(),
                 it.lineageBegunIn(),
                 it.cutAtMs(),
-                it.hadOtherSoftness() != differsInSoftness(successor)));
+                it.hadOtherSoftness() != put.differsInSoftnessFrom(successor)));
       }
     }
     peaks.add(sizeOf(successor, successor.live() ? put.version() : successor.version(), nowMs));
@@ -73,10 +72,6 @@ record Peaks(LimitSet limitSet, Limit put, Period current, long nowMs) {
         cutIn,
         sizes.lineage().firstVersion(),
         cutAtMs,
-        differsInSoftness(limit));
-  }
-
-  private boolean differsInSoftness(Limit other) {
-    return other.spec().soft() != put.spec().soft();
+        put.differsInSoftnessFrom(limit));
   }
 }

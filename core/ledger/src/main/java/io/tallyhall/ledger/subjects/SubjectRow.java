@@ -206,7 +206,7 @@ public final class SubjectRow {
   }
 
   private static long roomAt(Peak peak, Limit limit, Counter counter) {
-    boolean wasSoft = limit.spec().soft() != peak.hadOtherSoftness();
+    boolean wasSoft = LimitKind.ofOneCounter(limit.spec()).isSoft() != peak.hadOtherSoftness();
     return Math.min(counter.refunded.room() + peak.size(), Rules.MAX_AMOUNT)
         - counter.used
         - (wasSoft ? 0 : counter.held);
