@@ -64,15 +64,15 @@ final class Conservation {
     changed.clear();
   }
 
-  /** Only if all the readable periods have taken its place. */
+  /** Only if all the readable periods have taken its place. A wallet may keep an older one. */
   private static boolean isForgotten(Balance old, List<Balance> kept) {
     int newer = 0;
     for (Balance other : kept) {
       if (other.workspace().equals(old.workspace()) && other.ledger().equals(old.ledger())) {
-        if (other.periodStartMs() <= old.periodStartMs()) {
+        if (other.periodStartMs() == old.periodStartMs()) {
           return false;
         }
-        newer++;
+        newer += other.periodStartMs() > old.periodStartMs() ? 1 : 0;
       }
     }
     return newer >= Periods.READABLE;
