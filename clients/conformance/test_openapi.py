@@ -2,6 +2,7 @@
 
 import json
 import re
+from collections.abc import Iterator
 from functools import partial
 from typing import Any
 
@@ -259,7 +260,7 @@ def test_every_enum_is_of_text() -> None:
     assert not re.search(r'"enum": \[[^"]', json.dumps(SPEC))
 
 
-def repeated_keys(node):
+def repeated_keys(node: yaml.Node) -> Iterator[str]:
     """PyYAML keeps the last of two equal keys, but generators of clients refuse the file."""
     if isinstance(node, yaml.SequenceNode):
         for item in node.value:
@@ -272,5 +273,5 @@ def repeated_keys(node):
             yield from repeated_keys(value)
 
 
-def test_no_key_is_repeated():
+def test_no_key_is_repeated() -> None:
     assert not list(repeated_keys(yaml.compose((ROOT / "docs" / "openapi.yaml").read_text())))
