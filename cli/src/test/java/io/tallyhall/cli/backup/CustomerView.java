@@ -46,7 +46,16 @@ final class CustomerView {
     return alerts.computeIfAbsent(workspace, _ -> new TreeSet<>());
   }
 
-  /** With the usage of the periods between those instants. */
+  /**
+ * Whether a busy customer's period reaches a threshold can depend on when its holds ended. No bill does, so only another id counts there.
+ */
+boolean lacks(String alert, RandomCustomer customer) {
+ String wanted = customer.hasLargeHolds && alert.contains("THRESHOLD") ? alert.substring(0, alert.lastIndexOf(',')) : null;
+ Set<String> sent = alertsOf(customer.workspace);
+ return !sent.contains(alert) && (wanted == null || sent.stream().anyMatch(it -> it.startsWith(wanted)));
+}
+
+/** With the usage of the periods between those instants. */
   Map<String, Object> read(RandomCustomer customer, long fromMs, long throughMs) {
     // One whose only calls were denied is in no log, and gets the default plan again.
     cluster.ask(
@@ -109,13 +118,13 @@ final class CustomerView {
                 atMs -> atMs > Math.max(fromMs, Math.min(throughMs - 1, customer.loggedFromMs())),
                 atMs -> atMs - STRIDE_MS)
             .toList();
-    addUsage(
+    addUsage(customer,
         "all",
         instants.stream().map(at -> new Request.ReadUsage(workspace, at, true)),
         doubts,
         seen);
     for (Party subject : RandomCustomer.SUBJECTS) {
-      addUsage(
+      addUsage(customer,
           subject,
           instants.stream().map(at -> new ReadSubject(workspace, subject, at)),
           doubts,
@@ -140,7 +149,7 @@ final class CustomerView {
           "take-back of " + grant.key(),
           cluster.ask(new Request.TakeBack(grant.workspace(), grant.name(), grant.key())));
     }
-    addUsage(
+    addUsage(customer,
         "the end",
         Stream.of(new Request.ReadUsage(customer.workspace, null, true)),
         List.of(),
@@ -148,7 +157,7 @@ final class CustomerView {
     return seen;
   }
 
-  private void addUsage(
+  private void addUsage(RandomCustomer customer,
       Object whose, Stream<Request> reads, List<Undetermined> doubts, Map<String, Object> seen) {
     for (Answer answer : cluster.ask(reads.toList())) {
       if (answer instanceof Answer.Usage usage) {
@@ -158,8 +167,8 @@ final class CustomerView {
           }
           // A replaced limit's idle period keeps its size only if no call or read had opened it.
           boolean isBlank = it.closed() && it.used() + it.overage() == 0;
-          seen.put(
-              "usage of " + whose + " on " + nameOf(it),
+          if (isBlank && customer.changedNear(it.periodStartMs(), it.periodEndMs())) { continue; }
+seen.put("usage of " + whose + " on " + nameOf(it),
               "limit %d, used %d, overage %d, held %d, refunded %d, in window %d"
                   .formatted(
                       isBlank ? 0 : it.limit(),

@@ -45,7 +45,8 @@ final class RandomCustomer {
   static final List<String> NAMES = List.of("main", "extra");
   static final List<Party> SUBJECTS = List.of(Party.of("ann", null), Party.of("bob", null));
   static final long LONGEST_HOLD_MS = 90_000;
-  private static final long RACE_MS = 1_100;
+  static final long CLOCK_ERROR_MS = 50;
+private static final long RACE_MS = 1_100;
 
   private static final LimitSpec MINUTELY = LimitSpec.of(METER, PeriodKind.MINUTE);
 
@@ -88,7 +89,9 @@ final class RandomCustomer {
   /** No log says when a hold ended, so one may have raced any later event. */
   boolean mayHaveRaced;
 
-  private final List<Long> dueMs = new ArrayList<>(List.of(0L));
+  boolean hasLargeHolds;
+
+private final List<Long> dueMs = new ArrayList<>(List.of(0L));
   private boolean beganUnlogged;
   private long pendingFromMs;
   private final MemoryAccess cluster;
@@ -131,7 +134,12 @@ final class RandomCustomer {
     return beganUnlogged ? firstMs : 0;
   }
 
-  /** Of any limit that it has had, since a refund counts in a deleted one's period too. */
+  /** Whether a busy customer's limit may have had that period for an instant, or not at all. */
+boolean changedNear(long startMs, long endMs) {
+ return isBusy && LoggedChange.only(LoggedChange.Timed.class, changes).anyMatch(it -> Math.min(Math.abs(it.timeMs() - startMs), Math.abs(it.timeMs() - endMs)) <= CLOCK_ERROR_MS);
+}
+
+/** Of any limit that it has had, since a refund counts in a deleted one's period too. */
   boolean isNearABoundary() {
     return dueMs.stream().anyMatch(ms -> Math.floorMod(ms - nowMs() + 1_500, 60_000) < 3_500);
   }
@@ -203,8 +211,7 @@ final class RandomCustomer {
     Decide reserve =
         attributed(Decide.reserve(workspace, newKey(), size, pick(3_000L, LONGEST_HOLD_MS)));
     if (ask(reserve) instanceof Answer.Allowed allowed) {
-      mayHaveRaced = true;
-      open.add(new Held(reserve, allowed.decidedAtMs(), 0));
+      mayHaveRaced = true; hasLargeHolds = isBusy; open.add(new Held(reserve, allowed.decidedAtMs(), 0));
     }
   }
 

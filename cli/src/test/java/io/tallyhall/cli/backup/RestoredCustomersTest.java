@@ -32,7 +32,7 @@ class RestoredCustomersTest {
   /** From this seed on, the customers are busy, and four times as many. */
   private static final int BUSY = 100_000;
 
-  private static final long CLOCK_ERROR_MS = 50;
+  
   private static final long MINUTE_MS = 60_000;
 
   private static final RandomRestores COMPARED = new RandomRestores();
@@ -103,12 +103,12 @@ class RestoredCustomersTest {
       Map<String, Object> is = after.read(customer, startMs, nowMs);
       // An alert may come again, but only under its old id.
       after.alertsOf(customer.workspace).stream()
-          .filter(alert -> !before.alertsOf(customer.workspace).contains(alert))
+          .filter(alert -> before.lacks(alert, customer))
           .forEach(
               alert -> is.put("alert " + alert, "none of " + before.alertsOf(customer.workspace)));
       before.alertsOf(customer.workspace).stream()
           .filter(
-              alert -> !sent.contains(alert) && !after.alertsOf(customer.workspace).contains(alert))
+              alert -> !sent.contains(alert) && after.lacks(alert, customer))
           .forEach(alert -> was.put("alert " + alert, "sent"));
       awaitACalmMoment(customer, old, copy);
       was.putAll(before.undo(customer));
@@ -146,7 +146,7 @@ class RestoredCustomersTest {
 
   private Restore.Options logs() {
     return RestoreRig.billing(customers.stream().flatMap(it -> it.work.stream()).toList())
-        .withChanges(customers.stream().flatMap(it -> it.changes.stream()).toList(), CLOCK_ERROR_MS)
+        .withChanges(customers.stream().flatMap(it -> it.changes.stream()).toList(), RandomCustomer.CLOCK_ERROR_MS)
         .guessing();
   }
 

@@ -1,5 +1,8 @@
 package io.tallyhall.ledger.backup;
 
+import java.util.stream.Stream;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.SoleLedger;
 import io.tallyhall.api.Rules;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +18,7 @@ import java.util.function.ToLongFunction;
  */
 final class MixedGuesses {
   private static final int STEPS_A_HOLD = 24;
-  private static final int MOST_STEPS = 256;
+  private static final int MOST_STEPS = 96;
 
   /** Over all the steps, so a workspace with many calls gets fewer. */
   private static final int MOST_CALLS = 20_000;
@@ -31,21 +34,18 @@ final class MixedGuesses {
 
   private record Held(MergedBudget budget, Work work, long endsFromMs) {}
 
-  MixedGuesses(MergedBudgets budgets, Collection<Long> dueMs, long endMs) {
+  MixedGuesses(MergedBudgets budgets, SoleLedger likeliest, long endMs) {
     this.budgets = budgets;
-    List<Long> instants = new ArrayList<>(dueMs);
+    List<Long> instants = new ArrayList<>(likeliest.passedDueMs());
     budgets.events().all().forEach(event -> instants.add(event.atMs));
     for (MergedBudget budget : budgets.periods().all()) {
-      for (Work work : budget.works()) {
-        instants.add(work.timeMs());
-        long fromMs =
-            work.amount() == 0 && sharesWithAnEndedPeriod(budget, endMs)
-                ? work.timeMs()
-                : work.endsFromMs();
-        if (fromMs < work.endsByMs()) {
-          holds.add(new Held(budget, work, fromMs));
-        }
-      }
+      long lastMs = lastTurnOf(budget.name, likeliest);
+boolean mayBeReleased = sharesWithAnEndedPeriod(budget, endMs);
+for (Work work : budget.works()) {
+ instants.add(work.timeMs());
+ long fromMs = mayBeReleased && work.amount() == 0 ? work.timeMs() : work.endsFromMs();
+ if (fromMs < Math.min(lastMs, work.endsByMs())) { holds.add(new Held(budget, work, fromMs)); }
+}
     }
     instantsMs = instants.stream().mapToLong(ms -> ms).sorted().distinct().toArray();
     // Each event adds a span to a wallet, and so to the cost of a call.
@@ -53,14 +53,19 @@ final class MixedGuesses {
     steps = (int) Math.min(Math.min(MOST_STEPS, STEPS_A_HOLD * holds.size()), MOST_CALLS / cost);
   }
 
-  /** If so it matters whether a hold was released, which a log with readings need not say. */
+  /** Holds that begin after the last of a name's events can all end in any order. */
+private long lastTurnOf(String name, SoleLedger likeliest) {
+ return Stream.concat(likeliest.passedDueMs().stream(), budgets.events().all().stream().filter(it -> it.isAbout(name)).map(it -> it.atMs)).reduce(0L, Math::max);
+}
+
+/** If so it matters whether a hold was released, which a log with readings need not say. */
   private boolean sharesWithAnEndedPeriod(MergedBudget budget, long endMs) {
-    return budgets.events().all().stream()
-        .anyMatch(
-            it ->
-                budget.equals(it.predecessor)
-                    && it.reading != null
-                    && it.reading.budget().period.endMs() <= endMs);
+    return !budgets.limitSet().limit(budget.limit).live() && budgets.periods().all().stream().anyMatch(it -> sharesItsSize(budget, it.limit) && it.period.endMs() <= endMs && it.hasLoggedWork());
+}
+
+private boolean sharesItsSize(MergedBudget budget, int limit) {
+ Limit other = budgets.limitSet().limit(limit);
+ return limit != budget.limit && other.name().equals(budget.name) && other.spec().sharesItsSizeWith(budgets.limitSet().limit(budget.limit).spec());
   }
 
   /** {@code faults} tries a guess, and says how often it contradicts the logs. */
