@@ -41,7 +41,7 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
       trials.add(tryOut(Guess.UNLOGGED_LAST, events));
     }
     if (holdsMatter) {
-      new MixedGuesses(budgets, trials.getFirst().ledger.passedDueMs(), endMs)
+      new MixedGuesses(budgets, trials.getFirst().ledger, endMs)
           .walk(
               guess -> {
                 trials.add(tryOut(guess, events));
