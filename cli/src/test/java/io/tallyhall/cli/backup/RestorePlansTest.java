@@ -1,5 +1,6 @@
 package io.tallyhall.cli.backup;
 
+import io.tallyhall.ledger.backup.TakeBackLine;
 import static io.tallyhall.cli.backup.CheckedLoad.METER;
 import static io.tallyhall.cli.backup.CheckedLoad.tokens;
 import static io.tallyhall.cli.backup.RestoreRig.billing;
@@ -38,7 +39,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RestorePlansTest extends LoggedCluster {
   private static final WorkspaceEdit EDIT = WorkspaceEdit.NONE;
 
-  private final List<LoggedChange> log = new ArrayList<>();
+  private static final PlanChange APPLY = new PlanChange("pro", PlanChange.Verb.APPLY, ChangeTerms.of(0));
+
+private final List<LoggedChange> log = new ArrayList<>();
 
   RestorePlansTest() throws IOException {}
 
@@ -67,8 +70,61 @@ class RestorePlansTest extends LoggedCluster {
     assertSame(restore(logs()));
   }
 
-  @Test
-  void aPutThatChangesNothingStillShowsTheDefaultPlan() throws IOException {
+  @Test void anApplyThatAnEarlierRestoreUndidIsNotMadeAgain() throws IOException {
+ putPlan("pro", 1_000, false);
+ putWorkspace(EDIT.onPlan("pro"), null);
+ rig.backUp(false);
+ putPlan("pro", 10, false);
+ changePlan(APPLY);
+
+ assertThat(afterTwoRestores()).contains(List.of(1_000L, 0L, 0L));
+}
+
+@Test void norAreATakeBackAndADeletion() throws IOException {
+ changeCalmly(put(PeriodKind.MONTH, 100));
+ changeCalmly(new Request.Grant("acme", METER, "bought", 500, Answer.NEVER));
+ rig.backUp(false);
+ log.add(new TakeBackLine("", new Request.TakeBack("acme", METER, "bought"), rig.nowMs(), rig.nowMs()));
+ change(WorkspaceChange.delete("acme", false, 0), 0);
+
+ assertThat(afterTwoRestores()).containsExactly(List.of(600L, 0L, 0L));
+}
+
+/** Only the second has the logs. */
+private List<List<Long>> afterTwoRestores() throws IOException {
+ RestoreRig first = rig.restoredInto(3);
+ first.backUp(false);
+ MemoryAccess second = first.newCluster(0);
+ first.restore(second, logs());
+ second.pause(2_000);
+ return bills(second, first.nowMs());
+}
+
+@Test void aWorkspaceThatAnApplySkippedKeepsItsPlan() throws IOException {
+ changePlan(PlanChange.put(Plan.of("pro", put(PeriodKind.MONTH, 1_000).terms()), false, 0));
+ putWorkspace(EDIT.onPlan("pro"), null);
+ for (int i = 0; i < 63; i++) { source.ask(new Request.PutLimit("acme", "own" + i, LimitSpec.of("own", PeriodKind.MONTH), 5, null, 0)); }
+ putPlan("pro", 10, false);
+ changePlan(APPLY);
+ changeCalmly(new Request.DeleteLimit("acme", "own0", null, 0));
+ rig.backUp(false);
+
+ assertSame(restore(logs()));
+}
+
+@Test void anEditOfAPlanJustBeforeTheBackupKeepsWhatItLeftOut() throws IOException {
+ PlanLimit plain = put(PeriodKind.MONTH, 2_000).terms();
+ source.ask(PlanChange.put(Plan.of("pro", plain.with(plain.spec().withRollover(50))), true, 0));
+ var edit = new PlanChange("pro", PlanChange.Put.ofWhatIsUsed(Plan.of("pro", plain), false), ChangeTerms.of(0));
+ long version = ((PlanView) source.ask(edit)).plan().version();
+ var line = new PlanLine("the edit", edit, rig.nowMs(), rig.nowMs(), version);
+ source.pause(1_000);
+ rig.backUp(false);
+
+ assertSame(restore(billing(work).withChanges(List.of(line), 30_000)));
+}
+
+@Test void aPutThatChangesNothingStillShowsTheDefaultPlan() throws IOException {
     putPlan("free", 100, true);
     rig.backUp(false);
     spend(Op.CHARGE, 101);

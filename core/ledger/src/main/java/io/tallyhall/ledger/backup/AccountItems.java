@@ -36,26 +36,9 @@ record AccountItems(Account account, MergedBudgets budgets, long wholeAfterMs) {
     account.setAlerts(
         new Alerts(
             alerts.watches().stream().map(it -> it.lookingAt(0)).toList(),
-            alerts.unsent().stream().filter(this::isStillOwed).toList()));
+            alerts.unsent()));
     items.addAll(RestoreItem.OfAccountPiece.cut(account));
   }
 
-  /**
-   * An empty period loses its row with its limit. It is told as final only if its holds ended
-   * before that, which no log says.
-   */
-  private boolean isStillOwed(Alert alert) {
-    LimitUsage row = alert.usage();
-    Limit live = account.limitSet().live(row.name());
-    if (alert.raisedAtMs() <= budgets.startMs()
-        || row.used() + row.overage() + row.refunded() > 0) {
-      return true;
-    }
-    Budget own = live == null ? null : new Budget(live.id(), row.periodStartMs());
-    LimitUsage kept =
-        own != null && account.has(own)
-            ? UsageRows.of(account, own, account.peek(own).counters(), true, alert.raisedAtMs())
-            : null;
-    return kept != null && kept.soft() == row.soft() && kept.periodEndMs() == row.periodEndMs();
-  }
+  
 }

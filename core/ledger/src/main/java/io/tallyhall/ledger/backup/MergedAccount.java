@@ -48,7 +48,7 @@ final class MergedAccount {
       ObjLongConsumer<Call> fitted) {
     this.guess = guess;
     this.fitted = fitted;
-    whole = new WholeAccount(workspace, budgets.limitsAtTheStart(), budgets.homes().last());
+    whole = new WholeAccount(workspace, budgets.limitsAtTheStart(), budgets.homes().last(), budgets.lags());
     Map<MergedBudget, List<Call>> byBudget =
         earlier.stream().collect(Collectors.groupingBy(Call::budget));
     for (MergedBudget budget : budgets.periods().all()) {

@@ -21,11 +21,11 @@ import java.util.stream.Stream;
  * @param droppedUntilMs when the last of the dropped spans ended; 0 before cluster format 7
  * @param longestDroppedMs the length of the longest of those
  */
-record AdoptionLags(List<Span> spans, long droppedUntilMs, long longestDroppedMs) {
+public record AdoptionLags(List<Span> spans, long droppedUntilMs, long longestDroppedMs) {
   /** {@code keys} tell the spans of absorbed holders apart. */
   record Span(Period time, Bounds keys) {}
 
-  static final AdoptionLags NONE = new AdoptionLags(List.of(), 0, 0);
+  public static final AdoptionLags NONE = new AdoptionLags(List.of(), 0, 0);
 
   /** Beyond this the oldest is dropped, and keys that may lie in it cannot be refunded. */
   private static final int MAX_SPANS = 256;
@@ -70,7 +70,12 @@ record AdoptionLags(List<Span> spans, long droppedUntilMs, long longestDroppedMs
         .dropping(all.subList(0, Math.max(0, all.size() - MAX_JOINED_SPANS)), rule);
   }
 
-  private AdoptionLags with(List<Span> others) {
+  /** For a restore, which adds each holder's in order of position. */
+public AdoptionLags followedBy(Account holder) {
+ return holder.isHome() ? holder.lags : within(new Bounds(Position.MIN, holder.first().previous())).joined(holder.lags, ChangeRule.FORMAT_7);
+}
+
+private AdoptionLags with(List<Span> others) {
     return new AdoptionLags(others, droppedUntilMs, longestDroppedMs);
   }
 
@@ -112,7 +117,7 @@ record AdoptionLags(List<Span> spans, long droppedUntilMs, long longestDroppedMs
   }
 
   /** Home's instant whose limits that key's holder obeyed at the end of that millisecond. */
-  long obeyedAt(Position key, long timeMs) {
+  public long obeyedAt(Position key, long timeMs) {
     return spans.stream()
         .filter(span -> span.time.contains(timeMs) && span.keys.contains(key))
         .mapToLong(span -> span.time.startMs())

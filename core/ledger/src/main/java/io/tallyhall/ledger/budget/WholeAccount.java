@@ -24,10 +24,11 @@ public final class WholeAccount {
    *
    * @param home the image whose wallets and alerts it takes, unless that is lost
    */
-  public WholeAccount(String workspace, LimitSet limits, @Nullable Account home) {
+  public WholeAccount(String workspace, LimitSet limits, @Nullable Account home, AdoptionLags lags) {
     Position first = Position.home(workspace);
     account = new Account(workspace, first, HolderName.of(first, 0), false);
-    if (home != null) {
+    account.lags = lags;
+if (home != null) {
       account.purses = home.purses.stream().map(Purse::copy).toList();
       account.setAlerts(home.alerts());
     }
@@ -124,6 +125,7 @@ public final class WholeAccount {
     blank.adopt(share.limitSet);
     blank.periodsByLimit = share.periodsByLimit;
     blank.purses = share.purses;
+blank.lags = share.lags;
     blank.setAlerts(share.alerts());
     blank.remember(share.changes().all());
     blank.settle(share.roomVersion());

@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.api.ChangeTerms;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
@@ -54,12 +56,7 @@ class FormatsTest {
   }
 
   @Test
-  void aNewCustomerWithALimitOfItsOwnWentWithoutTheDefaultPlan() {
-    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
-    image.beginEntry(6, 1_000);
-    image.apply(
-        new PlanCommand.Asked(
-            PlanChange.put(Plan.of("free", new PlanLimit("free", DAILY, 5)), true, 0)));
+  void aNewCustomerWithALimitOfItsOwnWentWithoutTheDefaultPlan() { Ledger image = withPlan(new PlanLimit("free", DAILY, 5));
 
     Account account = merge(image, List.of(new ChangeLine("first", put(1_000), 2_000, 1, null)));
 
@@ -102,7 +99,42 @@ class FormatsTest {
     return accountIn(items).peek(0, 5_000).pool().cap();
   }
 
-  private long limitAfter(long cutTo, List<LoggedChange> formats) {
+  
+
+@Test @ExpectedToFail("On 0.6.0, its logs are those of the customer above")
+void oneWhoseFirstCallWasDeniedKeepsTheDefaultPlan() {
+ Ledger image = withPlan(new PlanLimit("free", DAILY, 5));
+
+ Account account = merge(image, List.of(new ChangeLine("first", put(1_000), 2_000, 1, null)));
+
+ assertThat(account.limitSet().live()).extracting(Limit::name).containsExactly("free", "t");
+}
+
+@Test void theAlertsOfALimitThatCameAfterTheBackupAreNamed() {
+ var put = new Request.PutLimit("w", "t", DAILY.withAlertAt(50), 1_000, null, 0);
+
+ merge(withPlan(new PlanLimit("free", DAILY, 5)), List.of(new ChangeLine("first", put, 2_000, 1, null), new LoggedChange.OfFormat(6, 1)));
+
+ assertThat(report.undetermined()).singleElement().asString().contains("the ids");
+}
+
+@Test void anEditOfAPlanThatLeavesAnOptionOutNeedsAFormatLine() {
+ PlanLimit plain = new PlanLimit("free", DAILY, 9);
+ var edit = new PlanChange("free", PlanChange.Put.ofWhatIsUsed(Plan.of("free", plain), false), ChangeTerms.of(0));
+
+ merge(withPlan(plain.with(DAILY.withRollover(50))), List.of(new ChangeLine("first", put(1_000), 2_000, 1, null), new PlanLine("edit", edit, 4_000, 4_000, 2)));
+
+ assertThat(report.undetermined()).extracting(MergeReport.Undetermined::missing).containsExactly(Formats.LACKING);
+}
+
+private static Ledger withPlan(PlanLimit limit) {
+ Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+ image.beginEntry(6, 1_000);
+ image.apply(new PlanCommand.Asked(PlanChange.put(Plan.of("free", limit), true, 0)));
+ return image;
+}
+
+private long limitAfter(long cutTo, List<LoggedChange> formats) {
     Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     image.beginEntry(6, 1_000);
     image.apply(new Command.Change(HOME, put(1_000), new Period(0, 86_400_000), false));
