@@ -6,7 +6,7 @@
 
 **Fix.** A limit that is first put under format 7 has ids from its name, kind and period. Older limits keep theirs. `AlertReplay` counts how often a threshold was armed again, and gives each period the list that stood at its end. Without that, periods that never had alerts got a `final` one.
 
-**What remains.** Denials are in no log, so a threshold that follows a denial and a raise can still get another id. So can any alert of a limit that 0.6.0 made after its last backup.
+**Later.** A threshold [after a denial](restore-repeats-threshold-after-denial.md) now keeps its id. A limit that 0.6.0 made after its last backup [cannot](restore-lacks-what-no-log-has.md).
 
 **Cost.** None was found.
 

@@ -7,6 +7,8 @@
 **Fix.** `MergedWindow` works out how much of the window's growth the backup's own keys leave unexplained, and leaves out that much of the logged work. It adds the keys of a newer holder.
 A running total at each holder would be exact, but needs new state in every split and merge.
 
+**A second fix.** Holds were still counted twice. Home counts a commit before its key ends, so the log did not seem to reach back over the window. The restore now sees that from the backup's keys: none in the window lacks a line. `MergedWindowTest` has the case.
+
 **What remains.** If calls were under way at both of home's images and at the start of every slot, the window can lack those few.
 
 **Cost.** None was found.

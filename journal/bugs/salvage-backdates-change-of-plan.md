@@ -8,6 +8,6 @@
 
 **Fix.** If the log has the holder's last change, the workspace's changes are made again from home's image.
 
-**Still open.** A pending change or an apply has no line of the workspace. If it came last, it is still dated at home's image. That follows from the code, and has no test.
+**A second fix.** A pending change or an apply has no line of the workspace, and was still dated at home's image. The restore now tries the changes from home's image, and starts there if they lead to the holder's settings.
 
 **Tests.** `RestoreLossTest.aSalvageDatesAChangeOfPlanThatOnlyAHolderHas`.

@@ -42,7 +42,7 @@ class RestoreDifferentialTest {
   private static final int HISTORIES_A_SEED = 25;
   private static final int[] ONCE_FAILED = {
     39, 1_033, 1_060, 1_098, 3_013, 4_025, 5_108, 20_060, 30_202, 30_266, 6_220, 40_069, 40_423,
-    525, 50_509, 50_521
+    525, 50_509, 50_521, 52, 10_006, 10_103
   };
 
   /** From this seed on, some commits are logged before they have an answer. */

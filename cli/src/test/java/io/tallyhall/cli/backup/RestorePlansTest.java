@@ -1,5 +1,7 @@
 package io.tallyhall.cli.backup;
 
+import io.tallyhall.ledger.backup.WorkLine;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.tallyhall.ledger.backup.TakeBackLine;
 import static io.tallyhall.cli.backup.CheckedLoad.METER;
 import static io.tallyhall.cli.backup.CheckedLoad.tokens;
@@ -70,7 +72,39 @@ private final List<LoggedChange> log = new ArrayList<>();
     assertSame(restore(logs()));
   }
 
-  @Test void anApplyThatAnEarlierRestoreUndidIsNotMadeAgain() throws IOException {
+  @Test void aBalanceThatOnlyAHoldBetweenTheExtremesChangesIsNamed() throws IOException { assertNamedOrSameAfterAHoldAcrossTwoChanges(0); }
+
+@Test @ExpectedToFail("A workspace with many calls gets only the extreme guesses")
+void soItIsAmongManyCalls() throws IOException { assertNamedOrSameAfterAHoldAcrossTwoChanges(20_000); }
+
+private void assertNamedOrSameAfterAHoldAcrossTwoChanges(int emptyCalls) throws IOException {
+ PlanLimit hard = put(PeriodKind.MINUTE, 1_000).terms();
+ var soft = new PlanLimit(METER, hard.spec().withSoft(true), 500);
+ changePlan(PlanChange.put(Plan.of("saver", hard.with(hard.spec().withRollover(5_000))), false, 0));
+ changePlan(PlanChange.put(Plan.of("metered", soft), false, 0));
+ putWorkspace(EDIT.onPlan("saver"), null);
+ rig.backUp(false);
+ var held = (Answer.Allowed) source.ask(Request.Decide.reserve("acme", "job", tokens(100), 600_000));
+ source.pause(61_000 - rig.nowMs() % 60_000);
+ putWorkspace(EDIT.onPlan("metered"), null);
+ logUsageOfLastChange();
+ spend(Op.CHARGE, 700);
+ changeCalmly(new Request.PutLimit("acme", METER, soft.spec(), 300, null, 0));
+ source.ask(Request.Decide.commit("acme", "job", tokens(30)));
+ work.add(new WorkLine("job", "acme", "job", tokens(30), held.decidedAtMs(), Op.COMMIT));
+ for (int i = 0; i < emptyCalls; i++) { work.add(RestoreRig.line("acme", "empty " + i, 0, held.decidedAtMs() + i)); }
+ MemoryAccess copy = rig.newCluster(0);
+
+ if (rig.restore(copy, logs().guessing()).undetermined().isEmpty()) { assertSame(copy); }
+}
+
+private void logUsageOfLastChange() {
+ var it = (WorkspaceLine) log.removeLast();
+ List<WorkspaceLine.Row> rows = ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null))).limits().stream().map(row -> new WorkspaceLine.Row(row.name(), row.periodStartMs(), row.limit(), row.used())).toList();
+ log.add(new WorkspaceLine(it.place(), it.request(), it.sentAtMs(), it.timeMs(), it.version(), it.planVersion(), rows));
+}
+
+@Test void anApplyThatAnEarlierRestoreUndidIsNotMadeAgain() throws IOException {
  putPlan("pro", 1_000, false);
  putWorkspace(EDIT.onPlan("pro"), null);
  rig.backUp(false);

@@ -37,11 +37,11 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
         trials.add(tryOut(guess, events));
       }
     }
-    if (trials.getFirst().hasUnloggedHolds) {
+    if (!trials.getFirst().unloggedHolds.isEmpty()) {
       trials.add(tryOut(Guess.UNLOGGED_LAST, events));
     }
     if (holdsMatter) {
-      new MixedGuesses(budgets, trials.getFirst().ledger, endMs)
+      new MixedGuesses(budgets, trials.getFirst(), endMs)
           .walk(
               guess -> {
                 trials.add(tryOut(guess, events));

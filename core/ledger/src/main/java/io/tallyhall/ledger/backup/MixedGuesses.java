@@ -30,16 +30,17 @@ final class MixedGuesses {
   /** In order, the instants of all that an end may have come before or after. */
   private final long[] instantsMs;
 
-  private final int steps;
+  private final List<Long> shownSizes;
+private final int steps;
 
   private record Held(MergedBudget budget, Work work, long endsFromMs) {}
 
-  MixedGuesses(MergedBudgets budgets, SoleLedger likeliest, long endMs) {
+  MixedGuesses(MergedBudgets budgets, Trial likeliest, long endMs) { shownSizes = likeliest.unloggedHolds;
     this.budgets = budgets;
-    List<Long> instants = new ArrayList<>(likeliest.passedDueMs());
+    List<Long> instants = new ArrayList<>(likeliest.ledger.passedDueMs());
     budgets.events().all().forEach(event -> instants.add(event.atMs));
     for (MergedBudget budget : budgets.periods().all()) {
-      long lastMs = lastTurnOf(budget.name, likeliest);
+      long lastMs = lastTurnOf(budget.name, likeliest.ledger);
 boolean mayBeReleased = sharesWithAnEndedPeriod(budget, endMs);
 for (Work work : budget.works()) {
  instants.add(work.timeMs());
@@ -96,16 +97,13 @@ private boolean sharesItsSize(MergedBudget budget, int limit) {
     // Early ends are the likelier.
     int passed = random.nextInt(1 + random.nextInt(instantsMs.length - first));
     long endMs = Math.clamp(instantsMs[first + passed] + 1, hold.endsFromMs, work.endsByMs());
-    long size =
-        switch (random.nextInt(4)) {
-          case 0 -> random.nextLong(work.size() + 1);
-          case 1 -> work.size();
-          default ->
-              work.size()
-                  + 1
-                  + random.nextLong(
-                      budgets.limitSet().limit(hold.budget.limit).size() + work.size() + 1);
-        };
+    long most = (budgets.limitSet().limit(hold.budget.limit).size() + work.size()) >> random.nextInt(4);
+long size = switch (random.nextInt(shownSizes.isEmpty() ? 4 : 6)) {
+ case 0 -> random.nextLong(work.size() + 1);
+ case 1 -> work.size();
+ case 2, 3 -> work.size() + 1 + random.nextLong(most + 1);
+ default -> shownSizes.get(random.nextInt(shownSizes.size()));
+};
     return new Guess.OfHold(endMs, Math.min(size, Rules.MAX_AMOUNT));
   }
 }

@@ -45,7 +45,8 @@ final class Trial {
   /** Whether credit came due, before which the order of calls may matter. */
   final boolean hasDueEvents;
 
-  boolean hasUnloggedHolds;
+  /** What readings have shown to be held beyond the holds of this guess. */
+final List<Long> unloggedHolds = new ArrayList<>();
 
   private final Map<MergedBudget, Map<Object, Long>> fits = new HashMap<>();
   private final Map<MergedBudget, Long> lastLimits = new HashMap<>();
@@ -155,7 +156,7 @@ final class Trial {
         hold != null
             && (ledger.hasWallet(counted.limit)
                 || ledger.account().peek(counted.limit, timeMs).pool().owed() > 0);
-    hasUnloggedHolds |= isShown;
+    if (isShown) { unloggedHolds.add(unlogged); }
     if (hold != null && isShown && unloggedLast) {
       Work work = Work.ofHold(Work.Kind.RELEASED_HOLD, event, timeMs, 0, 0, unlogged);
       calls.keep(

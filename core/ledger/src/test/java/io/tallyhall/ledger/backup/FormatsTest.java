@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.api.ChangeTerms;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,7 +36,8 @@ class FormatsTest {
   private static final Position HOME = Position.home("w");
   private static final LimitSpec DAILY = LimitSpec.of("t", PeriodKind.DAY);
 
-  private MergeReport report = new MergeReport();
+  private final List<WorkLine> lines = new ArrayList<>(List.of(new WorkLine("", "w", "k", Amounts.of("t", 700), 3_000, Op.CHARGE)));
+private MergeReport report = new MergeReport();
 
   @ParameterizedTest
   @CsvSource({"6, 1500, 700", "7, 1500, 1200", "7, 3500, 1200", "7, 4500, 700"})
@@ -127,6 +130,16 @@ void oneWhoseFirstCallWasDeniedKeepsTheDefaultPlan() {
  assertThat(report.undetermined()).extracting(MergeReport.Undetermined::missing).containsExactly(Formats.LACKING);
 }
 
+@Test void theRowOfARefundNeedsAFormatLine() {
+ var itemise = new WorkspaceChange.Put(WorkspaceEdit.NONE.itemising(true), null);
+ lines.add(new WorkLine("", "w", "k", Amounts.of("t", 700), 4_000, Op.REFUND));
+
+ merge(withPlan(new PlanLimit("free", DAILY, 5)), List.of(new ChangeLine("first", put(1_000), 2_000, 1, null),
+  new WorkspaceLine("itemise", new WorkspaceChange("w", itemise, ChangeTerms.of(0)), 2_500, 2_500, 1, 0, List.of())));
+
+ assertThat(report.undetermined()).extracting(MergeReport.Undetermined::missing).containsExactly(Formats.LACKING);
+}
+
 private static Ledger withPlan(PlanLimit limit) {
  Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
  image.beginEntry(6, 1_000);
@@ -159,7 +172,7 @@ private long limitAfter(long cutTo, List<LoggedChange> formats) {
   private ImageMerger mergerOf(List<LoggedChange> log) {
     var work =
         new WorkLog(
-            List.of(new WorkLine("", "w", "k", Amounts.of("t", 700), 3_000, Op.CHARGE)),
+            lines,
             key -> "record of " + key);
     var merger =
         new ImageMerger(

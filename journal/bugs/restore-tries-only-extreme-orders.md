@@ -1,0 +1,15 @@
+# A restore tried only the extreme orders of holds
+
+**Found by** reading the design. Busy customers in `RestoredCustomersTest` then showed it in 6 of 800 workspaces, and a tester's case with a backup of 0.6.0 had the same cause.
+
+**How it showed.** A balance, a limit or the overage differed from the old cluster's, and nothing was named.
+
+**Cause.** No line says when a hold ended or what a committed one held. Every guess treated all holds alike, but credit makes a bill depend on each hold alone. An extreme that contradicted a reading was also dropped, though a milder guess would have fitted.
+
+**Fix.** `MixedGuesses` takes up to 96 more steps, each with an end and a size for every hold, and stays near those that fit the logs. Another guess keeps a hold that only a reading shows. If no guess fits and there is credit, all periods since the backup are named.
+
+**Still open.** This is a sample of the orders, and a workspace with thousands of logged calls gets few steps or none. Naming every period in which a hold met credit would be sound, but would refuse most restores of such customers. An exact replay needs each hold's size and end in the logs, and so new fields in the API and the clients.
+
+**Cost.** With 256 steps, `RestoreDifferentialTest` took 251 s, where another run before it took 116 s, both on a crowded machine. Hence the lower bound on steps.
+
+**Tests.** `RestorePlansTest.aBalanceThatOnlyAHoldBetweenTheExtremesChangesIsNamed`, and `soItIsAmongManyCalls`, which is expected to fail.
