@@ -47,15 +47,20 @@ final class CustomerView {
   }
 
   /**
- * Whether a busy customer's period reaches a threshold can depend on when its holds ended. No bill does, so only another id counts there.
- */
-boolean lacks(String alert, RandomCustomer customer) {
- String wanted = customer.hasLargeHolds && alert.contains("THRESHOLD") ? alert.substring(0, alert.lastIndexOf(',')) : null;
- Set<String> sent = alertsOf(customer.workspace);
- return !sent.contains(alert) && (wanted == null || sent.stream().anyMatch(it -> it.startsWith(wanted)));
-}
+   * Whether a busy customer's period reaches a threshold can depend on when its holds ended. No
+   * bill does, so only another id counts there.
+   */
+  boolean lacks(String alert, RandomCustomer customer) {
+    String wanted =
+        customer.hasLargeHolds && alert.contains("THRESHOLD")
+            ? alert.substring(0, alert.lastIndexOf(','))
+            : null;
+    Set<String> sent = alertsOf(customer.workspace);
+    return !sent.contains(alert)
+        && (wanted == null || sent.stream().anyMatch(it -> it.startsWith(wanted)));
+  }
 
-/** With the usage of the periods between those instants. */
+  /** With the usage of the periods between those instants. */
   Map<String, Object> read(RandomCustomer customer, long fromMs, long throughMs) {
     // One whose only calls were denied is in no log, and gets the default plan again.
     cluster.ask(
@@ -118,13 +123,15 @@ boolean lacks(String alert, RandomCustomer customer) {
                 atMs -> atMs > Math.max(fromMs, Math.min(throughMs - 1, customer.loggedFromMs())),
                 atMs -> atMs - STRIDE_MS)
             .toList();
-    addUsage(customer,
+    addUsage(
+        customer,
         "all",
         instants.stream().map(at -> new Request.ReadUsage(workspace, at, true)),
         doubts,
         seen);
     for (Party subject : RandomCustomer.SUBJECTS) {
-      addUsage(customer,
+      addUsage(
+          customer,
           subject,
           instants.stream().map(at -> new ReadSubject(workspace, subject, at)),
           doubts,
@@ -149,7 +156,8 @@ boolean lacks(String alert, RandomCustomer customer) {
           "take-back of " + grant.key(),
           cluster.ask(new Request.TakeBack(grant.workspace(), grant.name(), grant.key())));
     }
-    addUsage(customer,
+    addUsage(
+        customer,
         "the end",
         Stream.of(new Request.ReadUsage(customer.workspace, null, true)),
         List.of(),
@@ -157,8 +165,12 @@ boolean lacks(String alert, RandomCustomer customer) {
     return seen;
   }
 
-  private void addUsage(RandomCustomer customer,
-      Object whose, Stream<Request> reads, List<Undetermined> doubts, Map<String, Object> seen) {
+  private void addUsage(
+      RandomCustomer customer,
+      Object whose,
+      Stream<Request> reads,
+      List<Undetermined> doubts,
+      Map<String, Object> seen) {
     for (Answer answer : cluster.ask(reads.toList())) {
       if (answer instanceof Answer.Usage usage) {
         for (LimitUsage it : usage.limits()) {
@@ -167,8 +179,11 @@ boolean lacks(String alert, RandomCustomer customer) {
           }
           // A replaced limit's idle period keeps its size only if no call or read had opened it.
           boolean isBlank = it.closed() && it.used() + it.overage() == 0;
-          if (isBlank && customer.changedNear(it.periodStartMs(), it.periodEndMs())) { continue; }
-seen.put("usage of " + whose + " on " + nameOf(it),
+          if (isBlank && customer.changedNear(it.periodStartMs(), it.periodEndMs())) {
+            continue;
+          }
+          seen.put(
+              "usage of " + whose + " on " + nameOf(it),
               "limit %d, used %d, overage %d, held %d, refunded %d, in window %d"
                   .formatted(
                       isBlank ? 0 : it.limit(),

@@ -11,7 +11,6 @@ import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One workspace's random calls, and the logs that docs/backup.md asks its callers to keep. */
-final class RandomCaller {
+final class RandomCaller extends RandomWorkspace {
   static final long LONGEST_HOLD_MS = 200_000;
 
   /**
@@ -53,12 +52,10 @@ final class RandomCaller {
   private static final List<PeriodKind> PERIODS =
       List.of(PeriodKind.MINUTE, PeriodKind.MINUTE, PeriodKind.HOUR, PeriodKind.LIFETIME);
 
-  final String workspace;
   final Style style;
   final List<Call> work = new ArrayList<>();
   final List<ObjectNode> unansweredWork = new ArrayList<>();
   final List<Call> changes = new ArrayList<>();
-  final List<String> story = new ArrayList<>();
 
   /**
    * No log says whether a hold's commit came before such a cut, and so what its shortfall became,
@@ -66,7 +63,6 @@ final class RandomCaller {
    */
   final Set<String> cutUnderHolds = new HashSet<>();
 
-  private final SplittableRandom random;
   private final long clockErrorMs;
   private final boolean overlapsHolds;
   private final boolean hasScopes;
@@ -80,8 +76,6 @@ final class RandomCaller {
   /** Commits that were logged before they reached the cluster, as a scope that is cut off does. */
   private final List<Logged> delayed = new ArrayList<>();
 
-  private MemoryAccess cluster;
-  private int keys;
   private long lastCallMs;
 
   /** Of the last call that held, or whose line does not say that it did not. */
@@ -100,10 +94,9 @@ final class RandomCaller {
       SplittableRandom random,
       long clockErrorMs,
       boolean hasScopes) {
+    super(workspace, cluster, random);
     this.hasScopes = hasScopes;
-    this.workspace = workspace;
-    this.cluster = cluster;
-    this.random = random;
+
     this.clockErrorMs = clockErrorMs;
     boolean periodLimits = random.nextInt(3) > 0;
     style =
@@ -194,10 +187,6 @@ final class RandomCaller {
     holds.clear();
     delayed.forEach(this::deliver);
     delayed.clear();
-  }
-
-  void note(String event) {
-    story.add(Instant.ofEpochMilli(nowMs()).toString().substring(14) + " " + event);
   }
 
   private List<Answer.Limit> limits() {
@@ -415,22 +404,5 @@ final class RandomCaller {
   /** A few are used on both limits. */
   private String grantKey() {
     return random.nextInt(4) == 0 ? "shared" : newKey();
-  }
-
-  private String newKey() {
-    return "k" + ++keys;
-  }
-
-  private long nowMs() {
-    return cluster.cluster.clock().wallMillis();
-  }
-
-  @SafeVarargs
-  private <T> T pick(T... options) {
-    return options[random.nextInt(options.length)];
-  }
-
-  private <T> T pick(List<T> options) {
-    return options.get(random.nextInt(options.size()));
   }
 }

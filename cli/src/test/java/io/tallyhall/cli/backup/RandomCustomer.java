@@ -30,7 +30,6 @@ import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.TakeBackLine;
 import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.ledger.backup.WorkspaceLine;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -40,13 +39,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One workspace's random life, with plans, credit, streams and refunds, and its whole logs. */
-final class RandomCustomer {
+final class RandomCustomer extends RandomWorkspace {
   static final String METER = "t";
   static final List<String> NAMES = List.of("main", "extra");
   static final List<Party> SUBJECTS = List.of(Party.of("ann", null), Party.of("bob", null));
   static final long LONGEST_HOLD_MS = 90_000;
   static final long CLOCK_ERROR_MS = 50;
-private static final long RACE_MS = 1_100;
+  private static final long RACE_MS = 1_100;
 
   private static final LimitSpec MINUTELY = LimitSpec.of(METER, PeriodKind.MINUTE);
 
@@ -75,10 +74,8 @@ private static final long RACE_MS = 1_100;
 
   private record Held(Decide reserve, long decidedAtMs, long reported) {}
 
-  final String workspace;
   final List<WorkLine> work = new ArrayList<>();
   final List<LoggedChange> changes = new ArrayList<>();
-  final List<String> story = new ArrayList<>();
 
   /** The last call of each key that has billed. */
   final List<Decide> bills = new ArrayList<>();
@@ -91,25 +88,22 @@ private static final long RACE_MS = 1_100;
 
   boolean hasLargeHolds;
 
-private final List<Long> dueMs = new ArrayList<>(List.of(0L));
+  private final List<Long> dueMs = new ArrayList<>(List.of(0L));
   private boolean beganUnlogged;
   private long pendingFromMs;
-  private final MemoryAccess cluster;
-  private final SplittableRandom random;
+
   private final List<Habit> habits;
   private final List<Held> holds = new ArrayList<>();
   private final List<Held> streams = new ArrayList<>();
   private final boolean isBusy;
-  private int keys;
 
   /**
    * @param isBusy whether it has more habits, overlapping holds, and PUTs of only a size
    */
   RandomCustomer(String workspace, MemoryAccess cluster, SplittableRandom random, boolean isBusy) {
+    super(workspace, cluster, random);
     this.isBusy = isBusy;
-    this.workspace = workspace;
-    this.cluster = cluster;
-    this.random = random;
+
     habits =
         Stream.concat(
                 Stream.generate(() -> pick(Habit.values())).limit(1 + random.nextInt(4)),
@@ -135,11 +129,16 @@ private final List<Long> dueMs = new ArrayList<>(List.of(0L));
   }
 
   /** Whether a busy customer's limit may have had that period for an instant, or not at all. */
-boolean changedNear(long startMs, long endMs) {
- return isBusy && LoggedChange.only(LoggedChange.Timed.class, changes).anyMatch(it -> Math.min(Math.abs(it.timeMs() - startMs), Math.abs(it.timeMs() - endMs)) <= CLOCK_ERROR_MS);
-}
+  boolean changedNear(long startMs, long endMs) {
+    return isBusy
+        && LoggedChange.only(LoggedChange.Timed.class, changes)
+            .anyMatch(
+                it ->
+                    Math.min(Math.abs(it.timeMs() - startMs), Math.abs(it.timeMs() - endMs))
+                        <= CLOCK_ERROR_MS);
+  }
 
-/** Of any limit that it has had, since a refund counts in a deleted one's period too. */
+  /** Of any limit that it has had, since a refund counts in a deleted one's period too. */
   boolean isNearABoundary() {
     return dueMs.stream().anyMatch(ms -> Math.floorMod(ms - nowMs() + 1_500, 60_000) < 3_500);
   }
@@ -188,10 +187,6 @@ boolean changedNear(long startMs, long endMs) {
     }
   }
 
-  void note(String event) {
-    story.add(Instant.ofEpochMilli(nowMs()).toString().substring(14) + " " + event);
-  }
-
   private void spend() {
     Amounts amounts = tokens(pick(10L, 100L, 300L, 600L, 1_500L));
     Decide call =
@@ -211,7 +206,9 @@ boolean changedNear(long startMs, long endMs) {
     Decide reserve =
         attributed(Decide.reserve(workspace, newKey(), size, pick(3_000L, LONGEST_HOLD_MS)));
     if (ask(reserve) instanceof Answer.Allowed allowed) {
-      mayHaveRaced = true; hasLargeHolds = isBusy; open.add(new Held(reserve, allowed.decidedAtMs(), 0));
+      mayHaveRaced = true;
+      hasLargeHolds = isBusy;
+      open.add(new Held(reserve, allowed.decidedAtMs(), 0));
     }
   }
 
@@ -470,24 +467,7 @@ boolean changedNear(long startMs, long endMs) {
     return "step " + story.size();
   }
 
-  private String newKey() {
-    return "k" + ++keys;
-  }
-
-  private long nowMs() {
-    return cluster.cluster.clock().wallMillis();
-  }
-
   private static Amounts tokens(long amount) {
     return Amounts.of(METER, amount);
-  }
-
-  @SafeVarargs
-  private <T> T pick(T... options) {
-    return options[random.nextInt(options.length)];
-  }
-
-  private <T> T pick(List<T> options) {
-    return options.get(random.nextInt(options.size()));
   }
 }

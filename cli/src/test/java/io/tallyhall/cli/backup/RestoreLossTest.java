@@ -1,6 +1,5 @@
 package io.tallyhall.cli.backup;
 
-import io.tallyhall.ledger.backup.ChangeLine;
 import static io.tallyhall.cli.backup.CheckedLoad.METER;
 import static io.tallyhall.cli.backup.CheckedLoad.put;
 import static io.tallyhall.cli.backup.CheckedLoad.tokens;
@@ -28,6 +27,7 @@ import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.TakeBackLine;
 import io.tallyhall.ledger.backup.WorkLine;
@@ -257,18 +257,20 @@ class RestoreLossTest {
     assertThat(figures(copy, "w", atMs)).containsExactly(1_200L, 0L, 0L);
   }
 
-  @Test void anOldGrantWhoseKeyWasLostStillReplaysByItsLine() throws IOException {
- var grant = new Request.Grant("w", METER, "top-up", 50);
- var line = new ChangeLine("", grant, startMs - 5 * 3_600_000, 0, startMs - 6 * 3_600_000);
- rig.backUp(false);
- MemoryAccess copy = rig.newCluster(0);
+  @Test
+  void anOldGrantWhoseKeyWasLostStillReplaysByItsLine() throws IOException {
+    var grant = new Request.Grant("w", METER, "top-up", 50);
+    var line = new ChangeLine("", grant, startMs - 5 * 3_600_000, 0, startMs - 6 * 3_600_000);
+    rig.backUp(false);
+    MemoryAccess copy = rig.newCluster(0);
 
- rig.restore(copy, billing(List.of()).withChanges(List.of(line)));
+    rig.restore(copy, billing(List.of()).withChanges(List.of(line)));
 
- assertThat(((Answer.Granted) copy.ask(grant)).replayed()).isTrue();
-}
+    assertThat(((Answer.Granted) copy.ask(grant)).replayed()).isTrue();
+  }
 
-@Test void aCommitThatWaitedIsBilledToTheBackupsHoldThoughKeysWereLost() throws IOException {
+  @Test
+  void aCommitThatWaitedIsBilledToTheBackupsHoldThoughKeysWereLost() throws IOException {
     source.ask(charges);
     source.ask(Decide.reserve("w", "job", tokens(8), 600_000));
     Decide commit = Decide.commit("w", "job", tokens(7)).firstSentAt(rig.nowMs());

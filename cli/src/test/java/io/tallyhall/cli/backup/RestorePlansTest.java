@@ -1,8 +1,5 @@
 package io.tallyhall.cli.backup;
 
-import io.tallyhall.ledger.backup.WorkLine;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.tallyhall.ledger.backup.TakeBackLine;
 import static io.tallyhall.cli.backup.CheckedLoad.METER;
 import static io.tallyhall.cli.backup.CheckedLoad.tokens;
 import static io.tallyhall.cli.backup.RestoreRig.billing;
@@ -27,6 +24,8 @@ import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.PlanLine;
+import io.tallyhall.ledger.backup.TakeBackLine;
+import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.ledger.backup.WorkspaceLine;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,14 +35,16 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plans and a customer's life, through a backup and the logs since. */
 class RestorePlansTest extends LoggedCluster {
   private static final WorkspaceEdit EDIT = WorkspaceEdit.NONE;
 
-  private static final PlanChange APPLY = new PlanChange("pro", PlanChange.Verb.APPLY, ChangeTerms.of(0));
+  private static final PlanChange APPLY =
+      new PlanChange("pro", PlanChange.Verb.APPLY, ChangeTerms.of(0));
 
-private final List<LoggedChange> log = new ArrayList<>();
+  private final List<LoggedChange> log = new ArrayList<>();
 
   RestorePlansTest() throws IOException {}
 
@@ -72,93 +73,133 @@ private final List<LoggedChange> log = new ArrayList<>();
     assertSame(restore(logs()));
   }
 
-  @Test void aBalanceThatOnlyAHoldBetweenTheExtremesChangesIsNamed() throws IOException { assertNamedOrSameAfterAHoldAcrossTwoChanges(0); }
+  @Test
+  void aBalanceThatOnlyAHoldBetweenTheExtremesChangesIsNamed() throws IOException {
+    assertNamedOrSameAfterAHoldAcrossTwoChanges(0);
+  }
 
-@Test @ExpectedToFail("A workspace with many calls gets only the extreme guesses")
-void soItIsAmongManyCalls() throws IOException { assertNamedOrSameAfterAHoldAcrossTwoChanges(20_000); }
+  @Test
+  @ExpectedToFail("A workspace with many calls gets only the extreme guesses")
+  void soItIsAmongManyCalls() throws IOException {
+    assertNamedOrSameAfterAHoldAcrossTwoChanges(20_000);
+  }
 
-private void assertNamedOrSameAfterAHoldAcrossTwoChanges(int emptyCalls) throws IOException {
- PlanLimit hard = put(PeriodKind.MINUTE, 1_000).terms();
- var soft = new PlanLimit(METER, hard.spec().withSoft(true), 500);
- changePlan(PlanChange.put(Plan.of("saver", hard.with(hard.spec().withRollover(5_000))), false, 0));
- changePlan(PlanChange.put(Plan.of("metered", soft), false, 0));
- putWorkspace(EDIT.onPlan("saver"), null);
- rig.backUp(false);
- var held = (Answer.Allowed) source.ask(Request.Decide.reserve("acme", "job", tokens(100), 600_000));
- source.pause(61_000 - rig.nowMs() % 60_000);
- putWorkspace(EDIT.onPlan("metered"), null);
- logUsageOfLastChange();
- spend(Op.CHARGE, 700);
- changeCalmly(new Request.PutLimit("acme", METER, soft.spec(), 300, null, 0));
- source.ask(Request.Decide.commit("acme", "job", tokens(30)));
- work.add(new WorkLine("job", "acme", "job", tokens(30), held.decidedAtMs(), Op.COMMIT));
- for (int i = 0; i < emptyCalls; i++) { work.add(RestoreRig.line("acme", "empty " + i, 0, held.decidedAtMs() + i)); }
- MemoryAccess copy = rig.newCluster(0);
+  private void assertNamedOrSameAfterAHoldAcrossTwoChanges(int emptyCalls) throws IOException {
+    PlanLimit hard = put(PeriodKind.MINUTE, 1_000).terms();
+    var soft = new PlanLimit(METER, hard.spec().withSoft(true), 500);
+    changePlan(
+        PlanChange.put(Plan.of("saver", hard.with(hard.spec().withRollover(5_000))), false, 0));
+    changePlan(PlanChange.put(Plan.of("metered", soft), false, 0));
+    putWorkspace(EDIT.onPlan("saver"), null);
+    rig.backUp(false);
+    var held =
+        (Answer.Allowed) source.ask(Request.Decide.reserve("acme", "job", tokens(100), 600_000));
+    source.pause(61_000 - rig.nowMs() % 60_000);
+    putWorkspace(EDIT.onPlan("metered"), null);
+    logUsageOfLastChange();
+    spend(Op.CHARGE, 700);
+    changeCalmly(new Request.PutLimit("acme", METER, soft.spec(), 300, null, 0));
+    source.ask(Request.Decide.commit("acme", "job", tokens(30)));
+    work.add(new WorkLine("job", "acme", "job", tokens(30), held.decidedAtMs(), Op.COMMIT));
+    for (int i = 0; i < emptyCalls; i++) {
+      work.add(RestoreRig.line("acme", "empty " + i, 0, held.decidedAtMs() + i));
+    }
+    MemoryAccess copy = rig.newCluster(0);
 
- if (rig.restore(copy, logs().guessing()).undetermined().isEmpty()) { assertSame(copy); }
-}
+    if (rig.restore(copy, logs().guessing()).undetermined().isEmpty()) {
+      assertSame(copy);
+    }
+  }
 
-private void logUsageOfLastChange() {
- var it = (WorkspaceLine) log.removeLast();
- List<WorkspaceLine.Row> rows = ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null))).limits().stream().map(row -> new WorkspaceLine.Row(row.name(), row.periodStartMs(), row.limit(), row.used())).toList();
- log.add(new WorkspaceLine(it.place(), it.request(), it.sentAtMs(), it.timeMs(), it.version(), it.planVersion(), rows));
-}
+  private void logUsageOfLastChange() {
+    var it = (WorkspaceLine) log.removeLast();
+    List<WorkspaceLine.Row> rows =
+        ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null)))
+            .limits().stream()
+                .map(
+                    row ->
+                        new WorkspaceLine.Row(
+                            row.name(), row.periodStartMs(), row.limit(), row.used()))
+                .toList();
+    log.add(
+        new WorkspaceLine(
+            it.place(),
+            it.request(),
+            it.sentAtMs(),
+            it.timeMs(),
+            it.version(),
+            it.planVersion(),
+            rows));
+  }
 
-@Test void anApplyThatAnEarlierRestoreUndidIsNotMadeAgain() throws IOException {
- putPlan("pro", 1_000, false);
- putWorkspace(EDIT.onPlan("pro"), null);
- rig.backUp(false);
- putPlan("pro", 10, false);
- changePlan(APPLY);
+  @Test
+  void anApplyThatAnEarlierRestoreUndidIsNotMadeAgain() throws IOException {
+    putPlan("pro", 1_000, false);
+    putWorkspace(EDIT.onPlan("pro"), null);
+    rig.backUp(false);
+    putPlan("pro", 10, false);
+    changePlan(APPLY);
 
- assertThat(afterTwoRestores()).contains(List.of(1_000L, 0L, 0L));
-}
+    assertThat(afterTwoRestores()).contains(List.of(1_000L, 0L, 0L));
+  }
 
-@Test void norAreATakeBackAndADeletion() throws IOException {
- changeCalmly(put(PeriodKind.MONTH, 100));
- changeCalmly(new Request.Grant("acme", METER, "bought", 500, Answer.NEVER));
- rig.backUp(false);
- log.add(new TakeBackLine("", new Request.TakeBack("acme", METER, "bought"), rig.nowMs(), rig.nowMs()));
- change(WorkspaceChange.delete("acme", false, 0), 0);
+  @Test
+  void norAreATakeBackAndADeletion() throws IOException {
+    changeCalmly(put(PeriodKind.MONTH, 100));
+    changeCalmly(new Request.Grant("acme", METER, "bought", 500, Answer.NEVER));
+    rig.backUp(false);
+    log.add(
+        new TakeBackLine(
+            "", new Request.TakeBack("acme", METER, "bought"), rig.nowMs(), rig.nowMs()));
+    change(WorkspaceChange.delete("acme", false, 0), 0);
 
- assertThat(afterTwoRestores()).containsExactly(List.of(600L, 0L, 0L));
-}
+    assertThat(afterTwoRestores()).containsExactly(List.of(600L, 0L, 0L));
+  }
 
-/** Only the second has the logs. */
-private List<List<Long>> afterTwoRestores() throws IOException {
- RestoreRig first = rig.restoredInto(3);
- first.backUp(false);
- MemoryAccess second = first.newCluster(0);
- first.restore(second, logs());
- second.pause(2_000);
- return bills(second, first.nowMs());
-}
+  /** Only the second has the logs. */
+  private List<List<Long>> afterTwoRestores() throws IOException {
+    RestoreRig first = rig.restoredInto(3);
+    first.backUp(false);
+    MemoryAccess second = first.newCluster(0);
+    first.restore(second, logs());
+    second.pause(2_000);
+    return bills(second, first.nowMs());
+  }
 
-@Test void aWorkspaceThatAnApplySkippedKeepsItsPlan() throws IOException {
- changePlan(PlanChange.put(Plan.of("pro", put(PeriodKind.MONTH, 1_000).terms()), false, 0));
- putWorkspace(EDIT.onPlan("pro"), null);
- for (int i = 0; i < 63; i++) { source.ask(new Request.PutLimit("acme", "own" + i, LimitSpec.of("own", PeriodKind.MONTH), 5, null, 0)); }
- putPlan("pro", 10, false);
- changePlan(APPLY);
- changeCalmly(new Request.DeleteLimit("acme", "own0", null, 0));
- rig.backUp(false);
+  @Test
+  void aWorkspaceThatAnApplySkippedKeepsItsPlan() throws IOException {
+    changePlan(PlanChange.put(Plan.of("pro", put(PeriodKind.MONTH, 1_000).terms()), false, 0));
+    putWorkspace(EDIT.onPlan("pro"), null);
+    for (int i = 0; i < 63; i++) {
+      source.ask(
+          new Request.PutLimit(
+              "acme", "own" + i, LimitSpec.of("own", PeriodKind.MONTH), 5, null, 0));
+    }
+    putPlan("pro", 10, false);
+    changePlan(APPLY);
+    changeCalmly(new Request.DeleteLimit("acme", "own0", null, 0));
+    rig.backUp(false);
 
- assertSame(restore(logs()));
-}
+    assertSame(restore(logs()));
+  }
 
-@Test void anEditOfAPlanJustBeforeTheBackupKeepsWhatItLeftOut() throws IOException {
- PlanLimit plain = put(PeriodKind.MONTH, 2_000).terms();
- source.ask(PlanChange.put(Plan.of("pro", plain.with(plain.spec().withRollover(50))), true, 0));
- var edit = new PlanChange("pro", PlanChange.Put.ofWhatIsUsed(Plan.of("pro", plain), false), ChangeTerms.of(0));
- long version = ((PlanView) source.ask(edit)).plan().version();
- var line = new PlanLine("the edit", edit, rig.nowMs(), rig.nowMs(), version);
- source.pause(1_000);
- rig.backUp(false);
+  @Test
+  void anEditOfAPlanJustBeforeTheBackupKeepsWhatItLeftOut() throws IOException {
+    PlanLimit plain = put(PeriodKind.MONTH, 2_000).terms();
+    source.ask(PlanChange.put(Plan.of("pro", plain.with(plain.spec().withRollover(50))), true, 0));
+    var edit =
+        new PlanChange(
+            "pro", PlanChange.Put.ofWhatIsUsed(Plan.of("pro", plain), false), ChangeTerms.of(0));
+    long version = ((PlanView) source.ask(edit)).plan().version();
+    var line = new PlanLine("the edit", edit, rig.nowMs(), rig.nowMs(), version);
+    source.pause(1_000);
+    rig.backUp(false);
 
- assertSame(restore(billing(work).withChanges(List.of(line), 30_000)));
-}
+    assertSame(restore(billing(work).withChanges(List.of(line), 30_000)));
+  }
 
-@Test void aPutThatChangesNothingStillShowsTheDefaultPlan() throws IOException {
+  @Test
+  void aPutThatChangesNothingStillShowsTheDefaultPlan() throws IOException {
     putPlan("free", 100, true);
     rig.backUp(false);
     spend(Op.CHARGE, 101);

@@ -1,7 +1,5 @@
 package io.tallyhall.cli.backup;
 
-import java.util.ArrayList;
-import io.tallyhall.api.LimitSpec;
 import static io.tallyhall.cli.backup.CheckedLoad.METER;
 import static io.tallyhall.cli.backup.CheckedLoad.put;
 import static io.tallyhall.cli.backup.CheckedLoad.tokens;
@@ -11,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
@@ -20,6 +19,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.ledger.backup.WorkLine;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -62,31 +62,36 @@ class RestoreRefundsTest {
         .containsExactly(165L, 160L, 65L);
   }
 
-  @Test void aLimitThatAKeysHolderHadNotHeardOfGetsNothing() throws IOException {
- List<Request> refunds = new ArrayList<>();
- source.everyStep = () -> {
-  for (int i = 0; i < 5; i++) {
-   String key = "k" + refunds.size();
-   source.send(Request.Decide.record("acme", key, tokens(1)), _ -> {});
-   refunds.add(Request.Decide.refund("acme", key, Amounts.NONE));
+  @Test
+  void aLimitThatAKeysHolderHadNotHeardOfGetsNothing() throws IOException {
+    List<Request> refunds = new ArrayList<>();
+    source.everyStep =
+        () -> {
+          for (int i = 0; i < 5; i++) {
+            String key = "k" + refunds.size();
+            source.send(Request.Decide.record("acme", key, tokens(1)), _ -> {});
+            refunds.add(Request.Decide.refund("acme", key, Amounts.NONE));
+          }
+        };
+    source.ask(put("acme", METER, PeriodKind.LIFETIME, 1_000_000));
+    source.pause(40);
+    source.ask(
+        new Request.PutLimit("acme", "new", LimitSpec.of(METER, PeriodKind.YEAR), 1_000, null, 0));
+    source.everyStep = () -> {};
+    source.pause(1_000);
+    rig.backUp(false);
+    MemoryAccess copy = rig.restoredInto(3).source;
+
+    copy.ask(refunds);
+    source.ask(refunds);
+
+    Request read = new Request.ReadUsage("acme", null);
+    assertThat(((Answer.Usage) copy.ask(read)).limits())
+        .isEqualTo(((Answer.Usage) source.ask(read)).limits());
   }
- };
- source.ask(put("acme", METER, PeriodKind.LIFETIME, 1_000_000));
- source.pause(40);
- source.ask(new Request.PutLimit("acme", "new", LimitSpec.of(METER, PeriodKind.YEAR), 1_000, null, 0));
- source.everyStep = () -> {};
- source.pause(1_000);
- rig.backUp(false);
- MemoryAccess copy = rig.restoredInto(3).source;
 
- copy.ask(refunds);
- source.ask(refunds);
-
- Request read = new Request.ReadUsage("acme", null);
- assertThat(((Answer.Usage) copy.ask(read)).limits()).isEqualTo(((Answer.Usage) source.ask(read)).limits());
-}
-
-@Test void aRefundWithoutItsWorkIsRefused() throws IOException {
+  @Test
+  void aRefundWithoutItsWorkIsRefused() throws IOException {
     rig.backUp(false);
     MemoryAccess copy = rig.newCluster(60_000);
     var options = billing(List.of(line("k", 5, rig.nowMs() + 1_000, Op.REFUND)));

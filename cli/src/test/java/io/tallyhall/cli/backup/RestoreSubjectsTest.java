@@ -1,6 +1,5 @@
 package io.tallyhall.cli.backup;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +30,7 @@ import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.platform.Zones;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RestoreSubjectsTest {
@@ -273,24 +273,37 @@ class RestoreSubjectsTest {
         .containsExactly(List.of(20L, 0L, 0L));
   }
 
-  @Test void overageDoesNotTakeTheRoomOfAHoldThatALineCommits() throws IOException {
- WorkLine commit = line("held", 80, Op.COMMIT).by(ANN);
- source.ask(reserve("held", 80, 600_000));
- source.ask(Request.Decide.record("acme", "more", tokens(70)).by(ANN));
- rig.backUp(false);
+  @Test
+  void overageDoesNotTakeTheRoomOfAHoldThatALineCommits() throws IOException {
+    WorkLine commit = line("held", 80, Op.COMMIT).by(ANN);
+    source.ask(reserve("held", 80, 600_000));
+    source.ask(Request.Decide.record("acme", "more", tokens(70)).by(ANN));
+    rig.backUp(false);
 
- assertThat(figures(restore(RestoreRig.billing(List.of(commit))), ANN)).containsExactly(100L, 100L, 0L, 50L);
-}
+    assertThat(figures(restore(RestoreRig.billing(List.of(commit))), ANN))
+        .containsExactly(100L, 100L, 0L, 50L);
+  }
 
-@Test void twoOverridesThatRacedAreNamed() throws IOException {
- rig.backUp(false);
- source.pause(2_000);
- List<LoggedChange> log = Stream.of(5L, 7L).<LoggedChange>map(size -> new LoggedChange.OfOverride("to " + size, new SetOverride("acme", ANN, "member", size, 0), rig.nowMs() - size)).toList();
+  @Test
+  void twoOverridesThatRacedAreNamed() throws IOException {
+    rig.backUp(false);
+    source.pause(2_000);
+    List<LoggedChange> log =
+        Stream.of(5L, 7L)
+            .<LoggedChange>map(
+                size ->
+                    new LoggedChange.OfOverride(
+                        "to " + size,
+                        new SetOverride("acme", ANN, "member", size, 0),
+                        rig.nowMs() - size))
+            .toList();
 
- assertThatThrownBy(() -> restore(RestoreRig.billing(List.of()).withChanges(log))).hasMessageContaining("two overrides that raced");
-}
+    assertThatThrownBy(() -> restore(RestoreRig.billing(List.of()).withChanges(log)))
+        .hasMessageContaining("two overrides that raced");
+  }
 
-@Test void aLineWithoutItsSubjectIsNamed() throws IOException {
+  @Test
+  void aLineWithoutItsSubjectIsNamed() throws IOException {
     rig.backUp(false);
 
     assertThatThrownBy(() -> restore(RestoreRig.billing(List.of(line("k", 5, Op.CHARGE)))))

@@ -32,7 +32,6 @@ class RestoredCustomersTest {
   /** From this seed on, the customers are busy, and four times as many. */
   private static final int BUSY = 100_000;
 
-  
   private static final long MINUTE_MS = 60_000;
 
   private static final RandomRestores COMPARED = new RandomRestores();
@@ -42,7 +41,8 @@ class RestoredCustomersTest {
 
   static IntStream seeds() {
     return RandomRestores.seeds(
-        IntStream.of(15, 25, 26, 28, 39, 45, 53, 1_019, 1_175, 2_017, 2_066, 2_087, 3_068, 3_070, BUSY));
+        IntStream.of(
+            15, 25, 26, 28, 39, 45, 53, 1_019, 1_175, 2_017, 2_066, 2_087, 3_068, 3_070, BUSY));
   }
 
   @AfterAll
@@ -107,8 +107,7 @@ class RestoredCustomersTest {
           .forEach(
               alert -> is.put("alert " + alert, "none of " + before.alertsOf(customer.workspace)));
       before.alertsOf(customer.workspace).stream()
-          .filter(
-              alert -> !sent.contains(alert) && after.lacks(alert, customer))
+          .filter(alert -> !sent.contains(alert) && after.lacks(alert, customer))
           .forEach(alert -> was.put("alert " + alert, "sent"));
       awaitACalmMoment(customer, old, copy);
       was.putAll(before.undo(customer));
@@ -146,7 +145,9 @@ class RestoredCustomersTest {
 
   private Restore.Options logs() {
     return RestoreRig.billing(customers.stream().flatMap(it -> it.work.stream()).toList())
-        .withChanges(customers.stream().flatMap(it -> it.changes.stream()).toList(), RandomCustomer.CLOCK_ERROR_MS)
+        .withChanges(
+            customers.stream().flatMap(it -> it.changes.stream()).toList(),
+            RandomCustomer.CLOCK_ERROR_MS)
         .guessing();
   }
 

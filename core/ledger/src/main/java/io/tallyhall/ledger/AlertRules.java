@@ -274,7 +274,10 @@ public final class AlertRules {
   /** Null once the period is final. */
   private @Nullable AlertWatch look(AlertWatch before, Limit limit, Count count, long version) {
     // A later deletion hides an empty row. Its alert must not depend on which came first.
-LimitUsage row = usesFormat7 && limit.wasLiveAt(home.peek(count.budget()).period().endMs() - 1) ? UsageRows.evenIfEmpty(home, count.budget(), count.sum(), count.closed(), nowMs) : UsageRows.of(home, count.budget(), count.sum(), count.closed(), nowMs);
+    LimitUsage row =
+        usesFormat7 && limit.wasLiveAt(home.peek(count.budget()).period().endMs() - 1)
+            ? UsageRows.evenIfEmpty(home, count.budget(), count.sum(), count.closed(), nowMs)
+            : UsageRows.of(home, count.budget(), count.sum(), count.closed(), nowMs);
     if (row == null) {
       return count.closed() ? null : before;
     }

@@ -1,15 +1,10 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.api.Alert;
-import io.tallyhall.api.LimitUsage;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Alerts;
-import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.PastChange;
-import io.tallyhall.ledger.budget.UsageRows;
 import io.tallyhall.ledger.budget.WholeAccount;
-import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.List;
 
@@ -34,11 +29,7 @@ record AccountItems(Account account, MergedBudgets budgets, long wholeAfterMs) {
     account.remember(replayedChanges);
     Alerts alerts = account.alerts();
     account.setAlerts(
-        new Alerts(
-            alerts.watches().stream().map(it -> it.lookingAt(0)).toList(),
-            alerts.unsent()));
+        new Alerts(alerts.watches().stream().map(it -> it.lookingAt(0)).toList(), alerts.unsent()));
     items.addAll(RestoreItem.OfAccountPiece.cut(account));
   }
-
-  
 }

@@ -98,7 +98,8 @@ final class ChangeReplay {
     boolean metNothing = each.before.namesakes(change.line().name()).isEmpty();
     keys.add(change, metNothing ? history.latest() : each.before);
     doubtAlerts(each);
-if (change.line().request() instanceof Request.PutLimit put) { Limit limit = each.after.find(put.name(), put.spec());
+    if (change.line().request() instanceof Request.PutLimit put) {
+      Limit limit = each.after.find(put.name(), put.spec());
       if (limit != null) {
         budgets.events().addPut(change, limit, each.before.live(put.name()));
         Limit old = each.before.find(put.name(), put.spec());
@@ -120,16 +121,23 @@ if (change.line().request() instanceof Request.PutLimit put) { Limit limit = eac
   }
 
   /** A receiver that bills each final alert once must get none that the old cluster had not. */
-private void doubtAlerts(Made each) {
- TimedChange change = each.change;
- Limit old = each.before.live(change.line().name());
- Limit next = each.after.live(change.line().name());
- if (old != null && next != null && old.id() == next.id() && old.hasAlerts() == next.hasAlerts()) { return; }
- Stream.concat(Stream.ofNullable(old), Stream.ofNullable(next)).filter(Limit::hasAlerts)
-  .forEach(it -> doubtPeriod(it.id(), change, "the time of %s, which raced the end of a period"));
-}
+  private void doubtAlerts(Made each) {
+    TimedChange change = each.change;
+    Limit old = each.before.live(change.line().name());
+    Limit next = each.after.live(change.line().name());
+    if (old != null
+        && next != null
+        && old.id() == next.id()
+        && old.hasAlerts() == next.hasAlerts()) {
+      return;
+    }
+    Stream.concat(Stream.ofNullable(old), Stream.ofNullable(next))
+        .filter(Limit::hasAlerts)
+        .forEach(
+            it -> doubtPeriod(it.id(), change, "the time of %s, which raced the end of a period"));
+  }
 
-private void doubtPeriod(int limit, TimedChange change, String missing) {
+  private void doubtPeriod(int limit, TimedChange change, String missing) {
     Period first = budgets.periods().periodAround(limit, change.fromMs());
     long throughMs = Math.max(change.throughMs(), change.line().isDated() ? 0 : nowMs);
     if (!first.contains(throughMs)) {

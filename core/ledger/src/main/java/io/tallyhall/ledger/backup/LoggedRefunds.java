@@ -165,7 +165,12 @@ final class LoggedRefunds {
 
   private void count(WorkLine line, Bill bill, Cost cost) {
     Position key = line.decidedAt(line.position());
-for (int id : Refunds.limitsOf(budgets.limitSet(), cost, budgets.lags().obeyedAt(key, bill.decidedAtMs - 1), budgets.lags().obeyedAt(key, bill.decidedAtMs))) {
+    for (int id :
+        Refunds.limitsOf(
+            budgets.limitSet(),
+            cost,
+            budgets.lags().obeyedAt(key, bill.decidedAtMs - 1),
+            budgets.lags().obeyedAt(key, bill.decidedAtMs))) {
       Limit limit = budgets.limitSet().limit(id);
       MergedBudget budget = budgets.periods().at(id, line.timeMs());
       Refunded refunded = new Claim.Refund(cost, bill.decidedAtMs).in(limit, budget.period);

@@ -23,6 +23,7 @@ final class MergedBudgets {
   private final SettingsHistory settings = new SettingsHistory();
   private LimitSet imaged = LimitSet.EMPTY;
   private LimitHistory history;
+  private AdoptionLags lags = AdoptionLags.NONE;
   private long imagedAtMs = Long.MIN_VALUE;
 
   MergedBudgets(MergeInput.Calendar calendar, Formats formats) {
@@ -57,6 +58,10 @@ final class MergedBudgets {
     return history;
   }
 
+  AdoptionLags lags() {
+    return lags;
+  }
+
   Events events() {
     return events;
   }
@@ -82,6 +87,7 @@ final class MergedBudgets {
     }
     adopt(account.limitSet(), imageTimeMs);
     if (withCounters) {
+      lags = lags.followedBy(account);
       forEachPeriod(account, (budget, holder) -> budget.add(holder, imageTimeMs));
     }
   }

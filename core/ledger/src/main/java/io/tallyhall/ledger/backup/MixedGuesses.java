@@ -1,16 +1,15 @@
 package io.tallyhall.ledger.backup;
 
-import java.util.stream.Stream;
-import io.tallyhall.ledger.limits.Limit;
-import io.tallyhall.ledger.SoleLedger;
 import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.SoleLedger;
+import io.tallyhall.ledger.limits.Limit;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Walks among the guesses that lie between the extremes, in which each hold has an end and a size
@@ -31,22 +30,25 @@ final class MixedGuesses {
   private final long[] instantsMs;
 
   private final List<Long> shownSizes;
-private final int steps;
+  private final int steps;
 
   private record Held(MergedBudget budget, Work work, long endsFromMs) {}
 
-  MixedGuesses(MergedBudgets budgets, Trial likeliest, long endMs) { shownSizes = likeliest.unloggedHolds;
+  MixedGuesses(MergedBudgets budgets, Trial likeliest, long endMs) {
+    shownSizes = likeliest.unloggedHolds;
     this.budgets = budgets;
     List<Long> instants = new ArrayList<>(likeliest.ledger.passedDueMs());
     budgets.events().all().forEach(event -> instants.add(event.atMs));
     for (MergedBudget budget : budgets.periods().all()) {
       long lastMs = lastTurnOf(budget.name, likeliest.ledger);
-boolean mayBeReleased = sharesWithAnEndedPeriod(budget, endMs);
-for (Work work : budget.works()) {
- instants.add(work.timeMs());
- long fromMs = mayBeReleased && work.amount() == 0 ? work.timeMs() : work.endsFromMs();
- if (fromMs < Math.min(lastMs, work.endsByMs())) { holds.add(new Held(budget, work, fromMs)); }
-}
+      boolean mayBeReleased = sharesWithAnEndedPeriod(budget, endMs);
+      for (Work work : budget.works()) {
+        instants.add(work.timeMs());
+        long fromMs = mayBeReleased && work.amount() == 0 ? work.timeMs() : work.endsFromMs();
+        if (fromMs < Math.min(lastMs, work.endsByMs())) {
+          holds.add(new Held(budget, work, fromMs));
+        }
+      }
     }
     instantsMs = instants.stream().mapToLong(ms -> ms).sorted().distinct().toArray();
     // Each event adds a span to a wallet, and so to the cost of a call.
@@ -55,18 +57,29 @@ for (Work work : budget.works()) {
   }
 
   /** Holds that begin after the last of a name's events can all end in any order. */
-private long lastTurnOf(String name, SoleLedger likeliest) {
- return Stream.concat(likeliest.passedDueMs().stream(), budgets.events().all().stream().filter(it -> it.isAbout(name)).map(it -> it.atMs)).reduce(0L, Math::max);
-}
+  private long lastTurnOf(String name, SoleLedger likeliest) {
+    return Stream.concat(
+            likeliest.passedDueMs().stream(),
+            budgets.events().all().stream().filter(it -> it.isAbout(name)).map(it -> it.atMs))
+        .reduce(0L, Math::max);
+  }
 
-/** If so it matters whether a hold was released, which a log with readings need not say. */
+  /** If so it matters whether a hold was released, which a log with readings need not say. */
   private boolean sharesWithAnEndedPeriod(MergedBudget budget, long endMs) {
-    return !budgets.limitSet().limit(budget.limit).live() && budgets.periods().all().stream().anyMatch(it -> sharesItsSize(budget, it.limit) && it.period.endMs() <= endMs && it.hasLoggedWork());
-}
+    return !budgets.limitSet().limit(budget.limit).live()
+        && budgets.periods().all().stream()
+            .anyMatch(
+                it ->
+                    sharesItsSize(budget, it.limit)
+                        && it.period.endMs() <= endMs
+                        && it.hasLoggedWork());
+  }
 
-private boolean sharesItsSize(MergedBudget budget, int limit) {
- Limit other = budgets.limitSet().limit(limit);
- return limit != budget.limit && other.name().equals(budget.name) && other.spec().sharesItsSizeWith(budgets.limitSet().limit(budget.limit).spec());
+  private boolean sharesItsSize(MergedBudget budget, int limit) {
+    Limit other = budgets.limitSet().limit(limit);
+    return limit != budget.limit
+        && other.name().equals(budget.name)
+        && other.spec().sharesItsSizeWith(budgets.limitSet().limit(budget.limit).spec());
   }
 
   /** {@code faults} tries a guess, and says how often it contradicts the logs. */
@@ -97,13 +110,15 @@ private boolean sharesItsSize(MergedBudget budget, int limit) {
     // Early ends are the likelier.
     int passed = random.nextInt(1 + random.nextInt(instantsMs.length - first));
     long endMs = Math.clamp(instantsMs[first + passed] + 1, hold.endsFromMs, work.endsByMs());
-    long most = (budgets.limitSet().limit(hold.budget.limit).size() + work.size()) >> random.nextInt(4);
-long size = switch (random.nextInt(shownSizes.isEmpty() ? 4 : 6)) {
- case 0 -> random.nextLong(work.size() + 1);
- case 1 -> work.size();
- case 2, 3 -> work.size() + 1 + random.nextLong(most + 1);
- default -> shownSizes.get(random.nextInt(shownSizes.size()));
-};
+    long most =
+        (budgets.limitSet().limit(hold.budget.limit).size() + work.size()) >> random.nextInt(4);
+    long size =
+        switch (random.nextInt(shownSizes.isEmpty() ? 4 : 6)) {
+          case 0 -> random.nextLong(work.size() + 1);
+          case 1 -> work.size();
+          case 2, 3 -> work.size() + 1 + random.nextLong(most + 1);
+          default -> shownSizes.get(random.nextInt(shownSizes.size()));
+        };
     return new Guess.OfHold(endMs, Math.min(size, Rules.MAX_AMOUNT));
   }
 }

@@ -46,7 +46,7 @@ final class Trial {
   final boolean hasDueEvents;
 
   /** What readings have shown to be held beyond the holds of this guess. */
-final List<Long> unloggedHolds = new ArrayList<>();
+  final List<Long> unloggedHolds = new ArrayList<>();
 
   private final Map<MergedBudget, Map<Object, Long>> fits = new HashMap<>();
   private final Map<MergedBudget, Long> lastLimits = new HashMap<>();
@@ -156,7 +156,9 @@ final List<Long> unloggedHolds = new ArrayList<>();
         hold != null
             && (ledger.hasWallet(counted.limit)
                 || ledger.account().peek(counted.limit, timeMs).pool().owed() > 0);
-    if (isShown) { unloggedHolds.add(unlogged); }
+    if (isShown) {
+      unloggedHolds.add(unlogged);
+    }
     if (hold != null && isShown && unloggedLast) {
       Work work = Work.ofHold(Work.Kind.RELEASED_HOLD, event, timeMs, 0, 0, unlogged);
       calls.keep(

@@ -1,9 +1,8 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Hold;
@@ -11,6 +10,7 @@ import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.SoleLedger;
 import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Standing;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
@@ -296,6 +296,8 @@ final class WorkspaceMerger {
     items.addAll(changeKeys.records(budgets.limitSet().version()));
     doubtBoundaries();
     doubtIdsOfAlerts(replay.ledger);
+    doubtBoundaries();
+    doubtIdsOfAlerts(replay.ledger);
     if (report.keepsBillsOf.test(name)) {
       report.bills.computeIfAbsent(name, _ -> new Bills()).note(budgets, replay.ledger);
     }
@@ -352,19 +354,25 @@ final class WorkspaceMerger {
   }
 
   /** Before format 7, an id came from the instant of its limit's first PUT, which no log has. */
-private void doubtIdsOfAlerts(SoleLedger ledger) {
- for (Alert alert : ledger.account().alerts().unsent()) {
-  LimitUsage row = alert.usage();
-  for (Limit limit : budgets.limitSet().namesakes(row.name())) {
-   if (limit.id() >= budgets.imagedLimits().limits().size() && !limit.isOfFormat7() && ledger.account().has(new Budget(limit.id(), row.periodStartMs()))) {
-    doubts.add(limit.id(), new Period(row.periodStartMs(), row.periodEndMs()),
-      budgets.formats().areKnown() ? "the ids that 0.6.0 gave its alerts, which come again under others" : Formats.LACKING);
-   }
+  private void doubtIdsOfAlerts(SoleLedger ledger) {
+    for (Alert alert : ledger.account().alerts().unsent()) {
+      LimitUsage row = alert.usage();
+      for (Limit limit : budgets.limitSet().namesakes(row.name())) {
+        if (limit.id() >= budgets.imagedLimits().limits().size()
+            && !limit.isOfFormat7()
+            && ledger.account().has(new Budget(limit.id(), row.periodStartMs()))) {
+          doubts.add(
+              limit.id(),
+              new Period(row.periodStartMs(), row.periodEndMs()),
+              budgets.formats().areKnown()
+                  ? "the ids that 0.6.0 gave its alerts, which come again under others"
+                  : Formats.LACKING);
+        }
+      }
+    }
   }
- }
-}
 
-private void doubtBoundaries() {
+  private void doubtBoundaries() {
     for (MergedBudget budget : budgets.periods().readable()) {
       // A period that was over, and that no line touches, is the backup's word.
       if (!budget.hasLoggedWork() && budget.period.endMs() <= budgets.homes().timeMs()) {

@@ -170,7 +170,8 @@ final class WorkspaceReplay {
         if (line.version() > imaged) {
           missing.add(line);
         } else if (line.version() < imaged
-            && line.sentAtMs() > clocks.imageMs() + Rules.MAX_TTL_MS) {
+            && line.sentAtMs()
+                > Math.max(clocks.imageMs(), budgets.imagedAtMs()) + Rules.MAX_TTL_MS) {
           lacking = "a backup from after the purge that came before " + line.place();
         }
       }

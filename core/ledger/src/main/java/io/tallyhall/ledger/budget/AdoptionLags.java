@@ -71,11 +71,14 @@ public record AdoptionLags(List<Span> spans, long droppedUntilMs, long longestDr
   }
 
   /** For a restore, which adds each holder's in order of position. */
-public AdoptionLags followedBy(Account holder) {
- return holder.isHome() ? holder.lags : within(new Bounds(Position.MIN, holder.first().previous())).joined(holder.lags, ChangeRule.FORMAT_7);
-}
+  public AdoptionLags followedBy(Account holder) {
+    return holder.isHome()
+        ? holder.lags
+        : within(new Bounds(Position.MIN, holder.first().previous()))
+            .joined(holder.lags, ChangeRule.FORMAT_7);
+  }
 
-private AdoptionLags with(List<Span> others) {
+  private AdoptionLags with(List<Span> others) {
     return new AdoptionLags(others, droppedUntilMs, longestDroppedMs);
   }
 

@@ -38,17 +38,23 @@ public final class UsageRows {
   /** Null if the limit was not live in that period, and has nothing to show for it. */
   public static @Nullable LimitUsage of(
       Account account, Budget budget, BudgetCounters sum, boolean closed, long nowMs) {
-Limit limit = account.limitSet().limit(budget.limit());
-boolean isEmpty = standing(account, budget, sum).work() + sum.refunded().amount() == 0 && sum.openHolds() == 0;
-return isEmpty && !limit.isLiveIn(account.peek(budget).period()) ? null : evenIfEmpty(account, budget, sum, closed, nowMs);
-}
+    Limit limit = account.limitSet().limit(budget.limit());
+    boolean isEmpty =
+        standing(account, budget, sum).work() + sum.refunded().amount() == 0
+            && sum.openHolds() == 0;
+    return isEmpty && !limit.isLiveIn(account.peek(budget).period())
+        ? null
+        : evenIfEmpty(account, budget, sum, closed, nowMs);
+  }
 
-public static LimitUsage evenIfEmpty(Account account, Budget budget, BudgetCounters sum, boolean closed, long nowMs) { Allotment pool = account.peek(budget);
+  public static LimitUsage evenIfEmpty(
+      Account account, Budget budget, BudgetCounters sum, boolean closed, long nowMs) {
+    Allotment pool = account.peek(budget);
     Period period = pool.period();
     Limit limit = account.limitSet().limit(budget.limit());
     Standing standing = standing(account, budget, sum);
     long refunded = sum.refunded().amount();
-    
+
     LimitKind kind = LimitKind.ofOneCounter(limit.spec());
     // Home knows such holds as of the same instant as the work that they became.
     boolean sliding = kind.windowMs() > 0;

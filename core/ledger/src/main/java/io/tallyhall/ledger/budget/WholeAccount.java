@@ -24,11 +24,12 @@ public final class WholeAccount {
    *
    * @param home the image whose wallets and alerts it takes, unless that is lost
    */
-  public WholeAccount(String workspace, LimitSet limits, @Nullable Account home, AdoptionLags lags) {
+  public WholeAccount(
+      String workspace, LimitSet limits, @Nullable Account home, AdoptionLags lags) {
     Position first = Position.home(workspace);
     account = new Account(workspace, first, HolderName.of(first, 0), false);
     account.lags = lags;
-if (home != null) {
+    if (home != null) {
       account.purses = home.purses.stream().map(Purse::copy).toList();
       account.setAlerts(home.alerts());
     }
@@ -125,7 +126,7 @@ if (home != null) {
     blank.adopt(share.limitSet);
     blank.periodsByLimit = share.periodsByLimit;
     blank.purses = share.purses;
-blank.lags = share.lags;
+    blank.lags = share.lags;
     blank.setAlerts(share.alerts());
     blank.remember(share.changes().all());
     blank.settle(share.roomVersion());

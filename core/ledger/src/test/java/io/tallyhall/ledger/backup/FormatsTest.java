@@ -1,13 +1,10 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.api.WorkspaceChange;
-import io.tallyhall.api.WorkspaceEdit;
-import io.tallyhall.api.ChangeTerms;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
@@ -16,6 +13,8 @@ import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Ledger;
@@ -30,14 +29,16 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup of cluster format 6, whose limit then gets a grant, 700 of work and a cut to 100. */
 class FormatsTest {
   private static final Position HOME = Position.home("w");
   private static final LimitSpec DAILY = LimitSpec.of("t", PeriodKind.DAY);
 
-  private final List<WorkLine> lines = new ArrayList<>(List.of(new WorkLine("", "w", "k", Amounts.of("t", 700), 3_000, Op.CHARGE)));
-private MergeReport report = new MergeReport();
+  private final List<WorkLine> lines =
+      new ArrayList<>(List.of(new WorkLine("", "w", "k", Amounts.of("t", 700), 3_000, Op.CHARGE)));
+  private MergeReport report = new MergeReport();
 
   @ParameterizedTest
   @CsvSource({"6, 1500, 700", "7, 1500, 1200", "7, 3500, 1200", "7, 4500, 700"})
@@ -59,7 +60,8 @@ private MergeReport report = new MergeReport();
   }
 
   @Test
-  void aNewCustomerWithALimitOfItsOwnWentWithoutTheDefaultPlan() { Ledger image = withPlan(new PlanLimit("free", DAILY, 5));
+  void aNewCustomerWithALimitOfItsOwnWentWithoutTheDefaultPlan() {
+    Ledger image = withPlan(new PlanLimit("free", DAILY, 5));
 
     Account account = merge(image, List.of(new ChangeLine("first", put(1_000), 2_000, 1, null)));
 
@@ -102,52 +104,76 @@ private MergeReport report = new MergeReport();
     return accountIn(items).peek(0, 5_000).pool().cap();
   }
 
-  
+  @Test
+  @ExpectedToFail("On 0.6.0, its logs are those of the customer above")
+  void oneWhoseFirstCallWasDeniedKeepsTheDefaultPlan() {
+    Ledger image = withPlan(new PlanLimit("free", DAILY, 5));
 
-@Test @ExpectedToFail("On 0.6.0, its logs are those of the customer above")
-void oneWhoseFirstCallWasDeniedKeepsTheDefaultPlan() {
- Ledger image = withPlan(new PlanLimit("free", DAILY, 5));
+    Account account = merge(image, List.of(new ChangeLine("first", put(1_000), 2_000, 1, null)));
 
- Account account = merge(image, List.of(new ChangeLine("first", put(1_000), 2_000, 1, null)));
+    assertThat(account.limitSet().live()).extracting(Limit::name).containsExactly("free", "t");
+  }
 
- assertThat(account.limitSet().live()).extracting(Limit::name).containsExactly("free", "t");
-}
+  @Test
+  void theAlertsOfALimitThatCameAfterTheBackupAreNamed() {
+    var put = new Request.PutLimit("w", "t", DAILY.withAlertAt(50), 1_000, null, 0);
 
-@Test void theAlertsOfALimitThatCameAfterTheBackupAreNamed() {
- var put = new Request.PutLimit("w", "t", DAILY.withAlertAt(50), 1_000, null, 0);
+    merge(
+        withPlan(new PlanLimit("free", DAILY, 5)),
+        List.of(new ChangeLine("first", put, 2_000, 1, null), new LoggedChange.OfFormat(6, 1)));
 
- merge(withPlan(new PlanLimit("free", DAILY, 5)), List.of(new ChangeLine("first", put, 2_000, 1, null), new LoggedChange.OfFormat(6, 1)));
+    assertThat(report.undetermined()).singleElement().asString().contains("the ids");
+  }
 
- assertThat(report.undetermined()).singleElement().asString().contains("the ids");
-}
+  @Test
+  void anEditOfAPlanThatLeavesAnOptionOutNeedsAFormatLine() {
+    PlanLimit plain = new PlanLimit("free", DAILY, 9);
+    var edit =
+        new PlanChange(
+            "free", PlanChange.Put.ofWhatIsUsed(Plan.of("free", plain), false), ChangeTerms.of(0));
 
-@Test void anEditOfAPlanThatLeavesAnOptionOutNeedsAFormatLine() {
- PlanLimit plain = new PlanLimit("free", DAILY, 9);
- var edit = new PlanChange("free", PlanChange.Put.ofWhatIsUsed(Plan.of("free", plain), false), ChangeTerms.of(0));
+    merge(
+        withPlan(plain.with(DAILY.withRollover(50))),
+        List.of(
+            new ChangeLine("first", put(1_000), 2_000, 1, null),
+            new PlanLine("edit", edit, 4_000, 4_000, 2)));
 
- merge(withPlan(plain.with(DAILY.withRollover(50))), List.of(new ChangeLine("first", put(1_000), 2_000, 1, null), new PlanLine("edit", edit, 4_000, 4_000, 2)));
+    assertThat(report.undetermined())
+        .extracting(MergeReport.Undetermined::missing)
+        .containsExactly(Formats.LACKING);
+  }
 
- assertThat(report.undetermined()).extracting(MergeReport.Undetermined::missing).containsExactly(Formats.LACKING);
-}
+  @Test
+  void theRowOfARefundNeedsAFormatLine() {
+    var itemise = new WorkspaceChange.Put(WorkspaceEdit.NONE.itemising(true), null);
+    lines.add(new WorkLine("", "w", "k", Amounts.of("t", 700), 4_000, Op.REFUND));
 
-@Test void theRowOfARefundNeedsAFormatLine() {
- var itemise = new WorkspaceChange.Put(WorkspaceEdit.NONE.itemising(true), null);
- lines.add(new WorkLine("", "w", "k", Amounts.of("t", 700), 4_000, Op.REFUND));
+    merge(
+        withPlan(new PlanLimit("free", DAILY, 5)),
+        List.of(
+            new ChangeLine("first", put(1_000), 2_000, 1, null),
+            new WorkspaceLine(
+                "itemise",
+                new WorkspaceChange("w", itemise, ChangeTerms.of(0)),
+                2_500,
+                2_500,
+                1,
+                0,
+                List.of())));
 
- merge(withPlan(new PlanLimit("free", DAILY, 5)), List.of(new ChangeLine("first", put(1_000), 2_000, 1, null),
-  new WorkspaceLine("itemise", new WorkspaceChange("w", itemise, ChangeTerms.of(0)), 2_500, 2_500, 1, 0, List.of())));
+    assertThat(report.undetermined())
+        .extracting(MergeReport.Undetermined::missing)
+        .containsExactly(Formats.LACKING);
+  }
 
- assertThat(report.undetermined()).extracting(MergeReport.Undetermined::missing).containsExactly(Formats.LACKING);
-}
+  private static Ledger withPlan(PlanLimit limit) {
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    image.beginEntry(6, 1_000);
+    image.apply(new PlanCommand.Asked(PlanChange.put(Plan.of("free", limit), true, 0)));
+    return image;
+  }
 
-private static Ledger withPlan(PlanLimit limit) {
- Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
- image.beginEntry(6, 1_000);
- image.apply(new PlanCommand.Asked(PlanChange.put(Plan.of("free", limit), true, 0)));
- return image;
-}
-
-private long limitAfter(long cutTo, List<LoggedChange> formats) {
+  private long limitAfter(long cutTo, List<LoggedChange> formats) {
     Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     image.beginEntry(6, 1_000);
     image.apply(new Command.Change(HOME, put(1_000), new Period(0, 86_400_000), false));
@@ -170,10 +196,7 @@ private long limitAfter(long cutTo, List<LoggedChange> formats) {
   }
 
   private ImageMerger mergerOf(List<LoggedChange> log) {
-    var work =
-        new WorkLog(
-            lines,
-            key -> "record of " + key);
+    var work = new WorkLog(lines, key -> "record of " + key);
     var merger =
         new ImageMerger(
             new MergeInput(
