@@ -2,6 +2,7 @@ package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.AdoptionLags;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.LimitKind;
