@@ -48,9 +48,8 @@ final class MergedAccount {
       ObjLongConsumer<Call> fitted) {
     this.guess = guess;
     this.fitted = fitted;
-    whole =
-        new WholeAccount(
-            workspace, budgets.limitsAtTheStart(), budgets.homes().last(), budgets.lags());
+    whole = new WholeAccount(workspace, budgets.limitsAtTheStart(), budgets.homes().last());
+    whole.keep(budgets.lags());
     Map<MergedBudget, List<Call>> byBudget =
         earlier.stream().collect(Collectors.groupingBy(Call::budget));
     for (MergedBudget budget : budgets.periods().all()) {

@@ -24,11 +24,10 @@ public final class WholeAccount {
    *
    * @param home the image whose wallets and alerts it takes, unless that is lost
    */
-  public WholeAccount(
-      String workspace, LimitSet limits, @Nullable Account home, AdoptionLags lags) {
+  public WholeAccount(String workspace, LimitSet limits, @Nullable Account home) {
     Position first = Position.home(workspace);
     account = new Account(workspace, first, HolderName.of(first, 0), false);
-    account.lags = lags;
+
     if (home != null) {
       account.purses = home.purses.stream().map(Purse::copy).toList();
       account.setAlerts(home.alerts());
@@ -43,6 +42,10 @@ public final class WholeAccount {
     }
     account.adopt(limits.hasWallets() ? limits.withWallets(List.of()) : limits);
     account.settleIfAlone();
+  }
+
+  public void keep(AdoptionLags lags) {
+    account.lags = lags;
   }
 
   /** Null unless a wallet sets that period's cap. */
