@@ -1,5 +1,6 @@
 package io.tallyhall.cli.backup;
 
+import io.tallyhall.api.LimitUsage;
 import static io.tallyhall.cli.backup.CheckedLoad.METER;
 import static io.tallyhall.cli.backup.CheckedLoad.tokens;
 import static io.tallyhall.cli.backup.RestoreRig.billing;
@@ -99,6 +100,8 @@ class RestorePlansTest extends LoggedCluster {
     logUsageOfLastChange();
     spend(Op.CHARGE, 700);
     changeCalmly(new Request.PutLimit("acme", METER, soft.spec(), 300, null, 0));
+LimitUsage cut = ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null))).limits().getFirst();
+logRowOfLastChange(cut.limit(), cut.used(), cut.periodStartMs());
     source.ask(Request.Decide.commit("acme", "job", tokens(30)));
     work.add(new WorkLine("job", "acme", "job", tokens(30), held.decidedAtMs(), Op.COMMIT));
     for (int i = 0; i < emptyCalls; i++) {
@@ -192,10 +195,9 @@ class RestorePlansTest extends LoggedCluster {
             "pro", PlanChange.Put.ofWhatIsUsed(Plan.of("pro", plain), false), ChangeTerms.of(0));
     long version = ((PlanView) source.ask(edit)).plan().version();
     var line = new PlanLine("the edit", edit, rig.nowMs(), rig.nowMs(), version);
-    source.pause(1_000);
-    rig.backUp(false);
+    spend(Op.CHARGE, 1); source.pause(1_000); rig.backUp(false);
 
-    assertSame(restore(billing(work).withChanges(List.of(line), 30_000)));
+assertSame(restore(billing(work).withChanges(List.of(line), 30_000)));
   }
 
   @Test

@@ -117,7 +117,7 @@ final class MixedGuesses {
           case 0 -> random.nextLong(work.size() + 1);
           case 1 -> work.size();
           case 2, 3 -> work.size() + 1 + random.nextLong(most + 1);
-          default -> shownSizes.get(random.nextInt(shownSizes.size()));
+          default -> work.size() + shownSizes.get(random.nextInt(shownSizes.size()));
         };
     return new Guess.OfHold(endMs, Math.min(size, Rules.MAX_AMOUNT));
   }
