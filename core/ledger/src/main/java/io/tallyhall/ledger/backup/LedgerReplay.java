@@ -115,7 +115,8 @@ record LedgerReplay(String workspace, MergedBudgets budgets, long endMs, Doubts 
 
   private void compare(String name, Trial best, List<Trial> others) {
     for (Trial other : others) {
-      if (other.faultsOn(name::equals) > best.faultsOn(name::equals)) {
+      if (other.faultsOn(name::equals) > best.faultsOn(name::equals)
+          && !best.restsOnUnloggedHolds()) {
         // That guess went too far, but one on the way to it may fit the logs.
         other.contradictions.stream()
             .filter(

@@ -107,8 +107,9 @@ final class MixedGuesses {
   private Guess.OfHold draw(Held hold) {
     Work work = hold.work;
     int first = Arrays.binarySearch(instantsMs, work.timeMs());
-    // Early ends are the likelier.
-    int passed = random.nextInt(1 + random.nextInt(instantsMs.length - first));
+    // Early ends are the likelier, but some holds outlast everything.
+    int later = instantsMs.length - first;
+    int passed = random.nextInt(5) == 0 ? later - 1 : random.nextInt(1 + random.nextInt(later));
     long endMs = Math.clamp(instantsMs[first + passed] + 1, hold.endsFromMs, work.endsByMs());
     long most =
         (budgets.limitSet().limit(hold.budget.limit).size() + work.size()) >> random.nextInt(4);

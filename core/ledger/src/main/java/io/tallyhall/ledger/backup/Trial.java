@@ -147,7 +147,7 @@ final class Trial {
             : null;
     event.action.makeOn(ledger);
     ledger.advanceTo(timeMs);
-    boolean unloggedLast = schedule.guess.holds() == Guess.Holds.LONG_IF_UNLOGGED;
+    boolean unloggedLast = restsOnUnloggedHolds();
     if (unloggedLast) {
       calls.makeRoom(counted, () -> reading.budget().standingIn(ledger).limit() > reading.limit());
     }
@@ -240,6 +240,10 @@ final class Trial {
     return budget.keepsWork()
         ? fits.getOrDefault(budget, Map.of()).getOrDefault(source, amount)
         : amount;
+  }
+
+  boolean restsOnUnloggedHolds() {
+    return schedule.guess.equals(Guess.UNLOGGED_LAST);
   }
 
   /** How often the ledger contradicted what the logs say of that limit, or of any. */

@@ -295,7 +295,7 @@ final class WorkspaceMerger {
     subjects.addItemsTo(items, input.timeMs());
     items.addAll(changeKeys.records(budgets.limitSet().version()));
     doubtBoundaries();
-    
+
     doubtIdsOfAlerts(replay.ledger);
     if (report.keepsBillsOf.test(name)) {
       report.bills.computeIfAbsent(name, _ -> new Bills()).note(budgets, replay.ledger);
