@@ -1,5 +1,6 @@
 package io.tallyhall.cli.backup;
 
+import io.tallyhall.api.LimitUsage;
 import static io.tallyhall.cli.backup.CheckedLoad.METER;
 import static io.tallyhall.cli.backup.CheckedLoad.tokens;
 import static io.tallyhall.cli.backup.RestoreRig.billing;
@@ -85,25 +86,53 @@ class RestorePlansTest extends LoggedCluster {
   }
 
   private void assertNamedOrSameAfterAHoldAcrossTwoChanges(int emptyCalls) throws IOException {
-    LimitSpec spec = LimitSpec.of(METER, PeriodKind.MINUTE).withRollover(5_000);
-    changeCalmly(new Request.PutLimit("acme", METER, spec, 1_000, null, 0));
+    PlanLimit hard = put(PeriodKind.MINUTE, 1_000).terms();
+    var soft = new PlanLimit(METER, hard.spec().withSoft(true), 500);
+    changePlan(
+        PlanChange.put(Plan.of("saver", hard.with(hard.spec().withRollover(5_000))), false, 0));
+    changePlan(PlanChange.put(Plan.of("metered", soft), false, 0));
+    putWorkspace(EDIT.onPlan("saver"), null);
     rig.backUp(false);
-    var reserve = Request.Decide.reserve("acme", "job", tokens(900), 600_000);
-    long heldMs = ((Answer.Allowed) source.ask(reserve)).decidedAtMs();
+    var held =
+        (Answer.Allowed) source.ask(Request.Decide.reserve("acme", "job", tokens(100), 600_000));
     source.pause(61_000 - rig.nowMs() % 60_000);
-    changeCalmly(new Request.PutLimit("acme", METER, spec, 2_000, null, 0));
-    logRowOfLastChange(2_100, 0L, rig.nowMs() / 60_000 * 60_000);
-    source.ask(Request.Decide.release("acme", "job"));
-    work.add(new WorkLine("job", "acme", "job", tokens(900), heldMs, Op.RELEASE));
-    change(WorkspaceChange.delete("acme", false, 0), 0);
+    putWorkspace(EDIT.onPlan("metered"), null);
+    logUsageOfLastChange();
+    spend(Op.CHARGE, 700);
+    changeCalmly(new Request.PutLimit("acme", METER, soft.spec(), 300, null, 0));
+LimitUsage cut = ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null))).limits().getFirst();
+logRowOfLastChange(cut.limit(), cut.used(), cut.periodStartMs());
+    source.ask(Request.Decide.commit("acme", "job", tokens(30)));
+    work.add(new WorkLine("job", "acme", "job", tokens(30), held.decidedAtMs(), Op.COMMIT));
     for (int i = 0; i < emptyCalls; i++) {
-      work.add(RestoreRig.line("acme", "empty " + i, 0, heldMs + i));
+      work.add(RestoreRig.line("acme", "empty " + i, 0, held.decidedAtMs() + i));
     }
     MemoryAccess copy = rig.newCluster(0);
 
-    List<Undetermined> named = rig.restore(copy, logs().guessing()).undetermined();
+    if (rig.restore(copy, logs().guessing()).undetermined().isEmpty()) {
+      assertSame(copy);
+    }
+  }
 
-    assertThat(!named.isEmpty() || bills(copy, heldMs).equals(bills(source, heldMs))).isTrue();
+  private void logUsageOfLastChange() {
+    var it = (WorkspaceLine) log.removeLast();
+    List<WorkspaceLine.Row> rows =
+        ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null)))
+            .limits().stream()
+                .map(
+                    row ->
+                        new WorkspaceLine.Row(
+                            row.name(), row.periodStartMs(), row.limit(), row.used()))
+                .toList();
+    log.add(
+        new WorkspaceLine(
+            it.place(),
+            it.request(),
+            it.sentAtMs(),
+            it.timeMs(),
+            it.version(),
+            it.planVersion(),
+            rows));
   }
 
   @Test
@@ -166,11 +195,9 @@ class RestorePlansTest extends LoggedCluster {
             "pro", PlanChange.Put.ofWhatIsUsed(Plan.of("pro", plain), false), ChangeTerms.of(0));
     long version = ((PlanView) source.ask(edit)).plan().version();
     var line = new PlanLine("the edit", edit, rig.nowMs(), rig.nowMs(), version);
-    spend(Op.CHARGE, 1);
-    source.pause(1_000);
-    rig.backUp(false);
+    spend(Op.CHARGE, 1); source.pause(1_000); rig.backUp(false);
 
-    assertSame(restore(billing(work).withChanges(List.of(line), 30_000)));
+assertSame(restore(billing(work).withChanges(List.of(line), 30_000)));
   }
 
   @Test

@@ -1,0 +1,45 @@
+"""After a restore every period reads as before, or else is named (R6). A cluster of 0.6.0: a hold that overruns after a
+move from a soft plan to a hard one with credit, and then the limit is deleted. With CONTROL=1 it is not."""
+
+import time
+
+from harness import settle, verdict
+from operator_kit import BACKUP, CONTROL, Books, now
+from upgrade_kit import found_old, old_command
+
+found_old()
+b, w = Books(), "acme"
+b.plan("soft", {"t": {"limit": 1000, "period": "month", "soft": True}})
+b.plan("roll", {"t": {"limit": 500, "period": "month", "rollover": 500}})
+b.workspace(w, plan="soft")
+b.decide("reserve", w, "one", {"t": 350}, ttl_ms=900_000)
+b.grant(w, "t", "a", 300, expires_at="never")
+
+
+def rows(query="", node=0):
+    return settle("GET", f"/v1/workspaces/{w}/usage{query}", node=node)["usage"]
+
+
+for step in (
+    lambda: old_command("backup", BACKUP),
+    lambda: b.grant(w, "t", "b", 300),
+    lambda: b.decide("charge", w, "job", {"t": 410}),
+    lambda: b.grant(w, "t", "c", 300, expires_at="never"),
+    lambda: b.workspace(w, plan="roll")["line"].update(usage=rows()),
+    lambda: b.decide("commit", w, "one", {"t": 900}),
+    lambda: CONTROL or b.delete(w, "t"),
+):
+    time.sleep(1.5)
+    step()
+b.changes.append({"op": "format", "version": 6, "time": now()})
+
+
+def read(node):
+    return [(r["used"], r["overage"]) for r in rows("?include_deleted=true", node)]
+
+
+before = read(0)
+done = b.restore()
+if done.returncode:
+    verdict(f"named: {done.stderr}", False)
+verdict(f"(used, overage) before: {before}, after: {read(1)}", before != read(1))
