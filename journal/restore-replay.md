@@ -9,7 +9,8 @@ Restore had its own copy of the ledger's arithmetic, which missed parts of 0.6.0
 2. `Events` lists the later changes and refunds, each with the times that its line allows.
 3. A log does not say when a hold ended, nor what a committed one held. Each `Guess` fills that in one way, and a `Trial` runs it on a `SoleLedger`.
 4. A trial may contradict a logged answer or reading. `Schedule` then narrows the guess and runs it again, up to eight times.
-5. `LedgerReplay` keeps the trial that fits best, and names each period that an equally good one bills differently.
+5. `MixedGuesses` adds guesses in which each hold has an end and a size of its own.
+6. `LedgerReplay` keeps the trial that fits best, and names each period that an equally good one bills differently.
 
 Each call is made on one limit at a time, and never judged again. Sending whole requests would have been simpler, but a charge that is dated a little off would be denied, or meet other limits.
 The order of changes, the records of keys and the windows are still worked out beside the ledger.
@@ -22,12 +23,12 @@ The order of changes, the records of keys and the windows are still worked out b
 - A grant in the millisecond of its limit's PUT, or just before a replacement that only a holder had, met no limit.
 - A limit for each subject that returns to an earlier anchor became a new limit, while the restore still looked limits up by their fields in the last set. `RestoredCustomersTest` seeds 3 and 8 crashed on that.
 
-The guesses are extremes, and not all orders. An order between them can give a bill that neither does, which is then not named.
+The guesses are [a sample of the orders](bugs/restore-tries-only-extreme-orders.md). Another order can give a bill that none of them does, which is then not named.
 
 ## Measured
 
 `RestoredCustomersTest` ran twice, on 5,000 workspaces each time. On seeds 1000 to 1199, 21 workspaces failed. After fixes to the product and the test, only `w1176-1` did, with an extra alert.
-Seeds 2000 to 2199 were fresh. The restore named 137 workspaces, and these nine failed. None has been traced.
+Seeds 2000 to 2199 were fresh. The restore named 137 workspaces, and these nine failed. 
 
 | Workspaces | What differs |
 |---|---|
@@ -37,8 +38,7 @@ Seeds 2000 to 2199 were fresh. The restore named 137 workspaces, and these nine 
 | `w2023-17`, `w2055-18`, `w2066-23` | An empty row is there or not |
 | `w2017-3` | It is named, though the test saw no race |
 
-A former period's `limit` includes room that it shares with its successor, as of the wallet's last call. A restore calls the wallet, and so lowers it. A grant does the same on the old cluster, so the fix belongs in the ledger. That may be `w2066-20`.
+The versions came from a [denied first call](bugs/restore-lacks-what-no-log-has.md), and the empty rows from a first hold that the test had left out of its log. So did seeds 15 and 39.
+The `limit`, the alert and the named workspace were faults of [a replaced period](bugs/restore-lowers-replaced-limit.md), [an alert's id](bugs/restore-repeats-threshold-after-denial.md) and [a pending change](bugs/restore-misreads-calls-near-readings.md). Seeds 2090 and 2143 no longer failed when we came to trace them.
 
-Seeds 15 and 39 also differ by an empty row.
-
-`RestoreDifferentialTest` ran on 91 more seeds than in CI. Seeds 52 and 10006 still fail, because the restore names a period that the test does not let it name.
+Seeds from 100,000 have busy customers, with overlapping holds, more credit and twice the steps. They found much more for each workspace. The restore names about one in eight of them, mostly because no line has a hold's end or size.

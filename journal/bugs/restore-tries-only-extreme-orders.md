@@ -12,4 +12,4 @@
 
 **Cost.** With 256 steps, `RestoreDifferentialTest` took 251 s, where another run before it took 116 s, both on a crowded machine. Hence the lower bound on steps.
 
-**Tests.** `RestorePlansTest.aBalanceThatOnlyAHoldBetweenTheExtremesChangesIsNamed`, and `soItIsAmongManyCalls`, which is expected to fail.
+**Tests.** `RestoredCustomersTest` on seed 100000, and `RestorePlansTest.aBalanceThatDependsOnAHoldsSizeAndEndIsRightOrNamed`. The case `restore-tries-few-orders-of-many-calls.py` is expected to fail.

@@ -1,5 +1,6 @@
 """After a restore every period reads as before, or else is named (R6). A cluster of 0.6.0: a hold that overruns after a
-move from a soft plan to a hard one with credit, and then the limit is deleted. With CONTROL=1 it is not."""
+move from a soft plan to a hard one with credit, and then the limit is deleted. The log also has 20,000 calls of
+nothing, so the restore tries only the extreme orders. With CONTROL=1 it has none."""
 
 import time
 
@@ -27,10 +28,12 @@ for step in (
     lambda: b.grant(w, "t", "c", 300, expires_at="never"),
     lambda: b.workspace(w, plan="roll")["line"].update(usage=rows()),
     lambda: b.decide("commit", w, "one", {"t": 900}),
-    lambda: CONTROL or b.delete(w, "t"),
+    lambda: b.delete(w, "t"),
 ):
     time.sleep(1.5)
     step()
+empty = [{"key": f"empty-{i}", "amounts": {"t": 0}} for i in range(0 if CONTROL else 20_000)]
+b.work += [b.work[0] | fields for fields in empty]
 b.changes.append({"op": "format", "version": 6, "time": now()})
 
 
