@@ -640,3 +640,13 @@ The audit already judged `"grown": false`, and `CutGrantAuditTest` now has a doc
 - The four tests of `SpreadTest` that take a seed each passed with seeds 1 to 40, and nothing was changed.
 - Seven simulated splits in ten are still taken back. We tried to split those again soon afterwards. A seed then had 2.2 merges into a home where it had 6.4, and 201 pending claims where it had 194, so we undid that. The second run also had twice the share of seeds with lanes.
 - `InitCommandTest.wipedNodesWaitUntilTheyAreToldToFoundACluster` demands that `init` names the silent seed, and the answer to a routine application could replace that reason. Commit a2f8367e fixed that before 0.6.0, with a case in `InitTest`. We have no log of the failed run, so this is only its likely cause.
+
+## Busy customers in restores
+
+| Test | Change | Judged by its author |
+|---|---|---|
+| `RestoredCustomersTest` | It compares the unnamed periods of named workspaces. A pending change near a period's end and a PUT like the default plan no longer excuse naming | Stricter |
+| `RandomCustomer` | It logs a hold that was a workspace's first call, and a denied first call before a pending plan | **Its logs are fuller**, as the manual asks. Without those lines, seeds 15, 39 and 2132 cannot be restored |
+| Its new busy seeds | They let a threshold alert be absent on one side beside holds, and skip an empty row whose change raced the period's end | Older seeds have neither excuse |
+| `RestoreGrantsTest`, `RestoreDoubtsTest` | Each reaches a forgotten key again | Stricter |
+| `PlansTest` | The default plan gives version 1,000,000 | As strict |

@@ -33,7 +33,6 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 ### Restores
 
-- A key that raced a new limit before the backup may be refunded on the wrong limit afterwards. ([story](refunds.md))
 - The feed may give a row twice if its reader's first pass after a restore takes over an hour. ([story](line-items.md))
 - A restored reserve may replay with the time of its first late report. ([story](promise-check-of-0.6.md))
 - The old cluster may still decide for a Java client that connected to the new one before its restore ended. ([story](lives.md))
@@ -41,11 +40,6 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 - In three runs with extreme values, `restore --check` said that holds no longer fitted, though no caller ran during the backup.
 - A hold that is in no log is taken not to have existed, which guesses a bill near a cut.
 - Beside lost keys, a refund from the hour after the backup is named and dropped.
-- A keyed change of a workspace that changed nothing may lose its key.
-- A logged take-back within five minutes of an earlier restore may be made again.
-- Two overrides that raced are ordered by the log's clock, and nothing is named.
-- With a backup of 0.6.0, a PUT from after the upgrade may lose the options that it left out.
-- A salvage with a lost home once asked for a backup from after a purge, where nothing had been purged.
 - A salvage and a restore onto empty folders may leave the gateways' stored records behind, unbilled.
 - Damage in a backup can stay unseen for a day. ([story](direct-restore.md))
 
