@@ -181,6 +181,10 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   Rig(int format) {
+    this(format, EXPIRING_AT_ONCE);
+  }
+
+  Rig(int format, int expiringAtOnce) {
     clusterFormat = format;
     Environment environment =
         new Environment(this, timers, new SplittableRandom(1), null, null, null)
@@ -196,7 +200,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
             position -> routes.apply(position),
             () -> clusterFormat,
             () -> clusterId);
-    service.start(this, _ -> aboutToLead, EXPIRING_AT_ONCE);
+    service.start(this, _ -> aboutToLead, expiringAtOnce);
     new Range(
         Bounds.ALL, service.machines().empty(Bounds.ALL), service.machines().empty(Bounds.ALL));
   }

@@ -3,10 +3,10 @@ package io.tallyhall.ledger.wallet;
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.limits.CounterKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Books {
   static final String ROLLOVER_KEY = "rollover";
 
-  final NavigableSet<Source> sources = new TreeSet<>();
+  /** In the order of paying. */
+  final List<Source> sources = new ArrayList<>();
 
   /** In the order in which they were last current. */
   final List<Tab> tabs = new ArrayList<>();
@@ -29,7 +30,7 @@ final class Books {
 
   Source add(Source.Kind kind, String key, long expiresAtMs) {
     Source source = new Source(++lastSerial, kind, key, expiresAtMs);
-    sources.add(source);
+    sources.add(-Collections.binarySearch(sources, source) - 1, source);
     return source;
   }
 
@@ -50,7 +51,7 @@ final class Books {
   /** The balance, which counts what holds may still spend of it. */
   long rolledOver() {
     return findSource(it -> it.kind == Source.Kind.ROLLOVER && it.isLive())
-        .map(it -> spare().of(it) + pledges().of(it))
+        .map(it -> spare(it) + pledges().of(it))
         .orElse(0L);
   }
 
@@ -100,10 +101,12 @@ final class Books {
     if (pinnedParts != null) {
       return pinnedParts;
     }
-    Tab current = current();
-    return current == null || current.spans.getLast().paid == 0
-        ? new Parts()
-        : left(current::maySpend).first(current.spans.getLast().paid);
+    Parts dealt = new Parts();
+    var open = new OpenSpanDeal(current(), null);
+    for (int i = 0; i < sources.size() && !open.isDone(); i++) {
+      dealt.add(sources.get(i), open.takeOf(sources.get(i)));
+    }
+    return dealt;
   }
 
   /** What each live source has that is neither spent nor pledged. */
@@ -113,31 +116,62 @@ final class Books {
     return spare;
   }
 
-  /** The part of that which the tab may take. */
-  Parts room(Tab tab) {
-    Parts spare = spare();
-    if (tab.isCurrent()) {
-      return spare.only(tab::maySpend).first(tab.headroom());
+  long spare(Source wanted) {
+    var open = new OpenSpanDeal(current(), pinnedParts);
+    for (int i = 0; !open.isDone() && wanted.paysAfter(sources.get(i)); i++) {
+      open.takeOf(sources.get(i));
     }
+    return wanted.available() - open.takeOf(wanted);
+  }
+
+  /** Up to that much of what is spare and the tab may take. */
+  Parts room(Tab tab, long most) {
     Parts room = new Parts();
-    tab.reach.forEach((source, most) -> room.add(source, Math.min(most, spare.of(source))));
-    return room.first(tab.headroom());
+    walkRoom(tab, most, _ -> true, room::add);
+    return room;
+  }
+
+  /** How much the tab may take of those sources. */
+  long roomIn(Tab tab, Predicate<Source> wanted) {
+    return walkRoom(tab, Long.MAX_VALUE, wanted, (_, _) -> {});
+  }
+
+  private long walkRoom(
+      Tab tab, long most, Predicate<Source> wanted, ObjLongConsumer<Source> action) {
+    var open = new OpenSpanDeal(current(), pinnedParts);
+    long rest = Math.min(most, tab.headroom());
+    long sum = 0;
+    for (int i = 0; rest > 0 && i < sources.size(); i++) {
+      Source source = sources.get(i);
+      long spare = source.available() - open.takeOf(source);
+      long part = spare <= 0 ? 0 : Math.clamp(tab.mostOf(source), 0, Math.min(spare, rest));
+      rest -= part;
+      if (part > 0 && wanted.test(source)) {
+        action.accept(source, part);
+        sum += part;
+      }
+    }
+    return sum;
   }
 
   /** What the span's holds would give back to live sources if they were released. */
   Parts pledges(Span span) {
     Parts paid = isOpen(span) ? openParts() : span.parts;
-    return paid.last(span.paid - span.used()).only(Source::isLive);
+    return paid.last(span.paid() - span.used()).only(Source::isLive);
   }
 
   Parts pledges() {
-    return pledges(spans());
+    return pledges(holdingSpans());
   }
 
   Parts pledges(Stream<Span> spans) {
     Parts all = new Parts();
-    spans.filter(span -> span.holds > 0).forEach(span -> pledges(span).forEach(all::add));
+    spans.filter(span -> span.holds() > 0).forEach(span -> pledges(span).forEach(all::add));
     return all;
+  }
+
+  Stream<Span> holdingSpans() {
+    return tabs.stream().flatMap(tab -> tab.totals.holding.stream());
   }
 
   Stream<Span> spans() {
@@ -151,7 +185,7 @@ final class Books {
       dealt.forEach((source, part) -> room.add(source, -part));
       dealt.sources().stream().filter(it -> room.of(it) == 0).forEach(room.sources()::remove);
       if (isOpen(span)) {
-        span.paid += dealt.sum();
+        span.addPaid(dealt.sum());
       } else {
         dealt.forEach(span::draw);
       }
@@ -190,11 +224,11 @@ final class Books {
       unpinOpenSpan();
       left(tab::maySpend).forEach(tab.reach::add);
       tab.stage = Tab.Stage.REPLACED;
-      open.paid = 0;
+      open.addPaid(-open.paid());
       dealt.forEach(open::draw);
       if (tab.soft) {
         // Its holds needed no room until now, when a source may end or move on.
-        pay(tab.spans, Span::unpaid, room(tab));
+        pay(tab.spans, Span::unpaid, room(tab, Long.MAX_VALUE));
       }
     }
   }
@@ -209,8 +243,24 @@ final class Books {
     tab.spans.add(new Span(tab, spanNumber));
   }
 
+  boolean isInUse(long number) {
+    return tabs.stream()
+        .flatMap(tab -> tab.spansOf(number).stream())
+        .anyMatch(span -> span.number == number && !span.isEmpty());
+  }
+
+  /** {@link Answer#NEVER} if no credit will expire. */
+  long creditEndsAtMs() {
+    for (Source source : sources) {
+      if (source.isCredit() && source.isLive()) {
+        return source.expiresAtMs;
+      }
+    }
+    return Answer.NEVER;
+  }
+
   void takeNumber(long nextSpan) {
-    if (nextSpan < spanNumber || spans().anyMatch(it -> it.number == nextSpan && !it.isEmpty())) {
+    if (nextSpan < spanNumber || isInUse(nextSpan)) {
       throw new AssertionError("span number %d is in use, at %d".formatted(nextSpan, spanNumber));
     }
     spanNumber = nextSpan;
@@ -219,8 +269,8 @@ final class Books {
   private Parts left(Predicate<Source> wanted) {
     Parts left = new Parts();
     for (Source source : sources) {
-      if (source.left > 0 && source.isLive() && wanted.test(source)) {
-        left.add(source, source.left);
+      if (wanted.test(source)) {
+        left.add(source, source.available());
       }
     }
     return left;

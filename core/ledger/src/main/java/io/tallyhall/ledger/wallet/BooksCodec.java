@@ -32,6 +32,7 @@ final class BooksCodec {
     books.lastSerial = in.varint();
     books.spanNumber = in.varint();
     readEach(in, piece -> books.sources.add(readSource(piece)));
+    books.sources.sort(null);
     readEach(pieces.get(), piece -> books.tabs.add(readTab(piece)));
     return books;
   }
@@ -99,16 +100,14 @@ final class BooksCodec {
   }
 
   private static void writeSpan(Span span, ByteWriter out) {
-    out.varint(span.number).varint(span.work).varint(span.held).varint(span.holds);
-    writeParts(span.parts, out.varint(span.paid));
+    out.varint(span.number).varint(span.work()).varint(span.held()).varint(span.holds());
+    writeParts(span.parts, out.varint(span.paid()));
   }
 
   private Span readSpan(Tab tab, ByteReader in) {
     Span span = new Span(tab, in.varint());
-    span.work = in.varint();
-    span.held = in.varint();
-    span.holds = in.varint();
-    span.paid = in.varint();
+    span.add(Usage.read(in));
+    span.addPaid(in.varint());
     readInto(span.parts, in);
     return span;
   }

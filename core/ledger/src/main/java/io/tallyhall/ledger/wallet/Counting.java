@@ -10,8 +10,8 @@ record Counting(Books books, long nextSpan) {
   void count(Tab tab, long keysSpan, Usage change) {
     Span span = tab.spansOf(keysSpan).getFirst();
     if (tab.isFinal()
-        || span.holds + change.holds() < 0
-        || (!books.isOpen(span) && (span.holds == 0 || change.holds() > 0))) {
+        || span.holds() + change.holds() < 0
+        || (!books.isOpen(span) && (span.holds() == 0 || change.holds() > 0))) {
       throw new AssertionError("span %d of %s cannot take %s".formatted(keysSpan, tab.key, change));
     }
     if (change.held() > 0) {
@@ -19,9 +19,7 @@ record Counting(Books books, long nextSpan) {
     } else if (!books.isOpen(span)) {
       books.pinOpenSpan();
     }
-    span.work += change.work();
-    span.held += change.held();
-    span.holds += change.holds();
+    span.add(change);
     long unused = tab.soft ? -span.unpaid() : -change.held() - change.work();
     if (unused > 0) {
       release(span, unused);
@@ -42,7 +40,7 @@ record Counting(Books books, long nextSpan) {
       tab.awaitedBelow = nextSpan;
     }
     // Overage stops at the greatest amount.
-    span.work -= Math.max(0, tab.debt() - Rules.MAX_AMOUNT);
+    span.add(Usage.ofWork(-Math.max(0, tab.debt() - Rules.MAX_AMOUNT)));
   }
 
   private void pledge(Span span, long amount) {
@@ -51,7 +49,7 @@ record Counting(Books books, long nextSpan) {
       return;
     }
     new Settlement(books).callBackSize(tab, amount);
-    Parts room = books.room(tab);
+    Parts room = books.room(tab, amount);
     if (!tab.soft && room.sum() < amount) {
       throw new AssertionError("holding %d of %d in %s".formatted(amount, room.sum(), tab.key));
     }
@@ -60,7 +58,7 @@ record Counting(Books books, long nextSpan) {
 
   private void release(Span span, long amount) {
     if (books.isOpen(span)) {
-      span.paid -= amount;
+      span.addPaid(-amount);
       return;
     }
     Parts freed = span.parts.last(amount);
@@ -93,11 +91,11 @@ record Counting(Books books, long nextSpan) {
       long refunded = Math.min(ofDebt, tab.headroom()) + ofUsed;
       if (books.isOpen(span)) {
         books.unpinOpenSpan();
-        span.paid -= ofUsed;
+        span.addPaid(-ofUsed);
       } else {
         refundClosed(span, ofUsed);
       }
-      span.work -= refunded;
+      span.add(Usage.ofWork(-refunded));
       tab.refunded += refunded;
       rest -= ofDebt + ofUsed;
     }
@@ -119,7 +117,7 @@ record Counting(Books books, long nextSpan) {
     keepFromOpenSpan(regained);
     freed.forEach(span::giveBack);
     lost.forEach(span::giveBack);
-    span.paid -= forgotten;
+    span.addPaid(-forgotten);
     if (expired > 0) {
       Source room = books.refundedRoom(span.tab);
       room.resize(room.amount + expired);

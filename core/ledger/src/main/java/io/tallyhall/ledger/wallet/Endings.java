@@ -3,16 +3,14 @@ package io.tallyhall.ledger.wallet;
 import io.tallyhall.api.Answer;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 
 /** Ends grants and periods. What an ended grant has paid or pledged stays as it is. */
 record Endings(Books books, long nextSpan) {
   static long dueAtMs(Books books) {
-    return LongStream.concat(
-            books.sources.stream().filter(Source::isLive).mapToLong(source -> source.expiresAtMs),
-            books.tabs.stream().filter(Tab::isRunning).mapToLong(tab -> tab.key.periodEndMs()))
-        .min()
-        .orElse(Answer.NEVER);
+    return books.tabs.stream()
+        .filter(Tab::isRunning)
+        .mapToLong(tab -> tab.key.periodEndMs())
+        .reduce(books.creditEndsAtMs(), Math::min);
   }
 
   void applyNextDue() {

@@ -22,7 +22,7 @@ record Folding(Books books) {
     List<Span> spans = tab.spans;
     int count = 0;
     while (count < spans.size()
-        && spans.get(count).holds == 0
+        && spans.get(count).holds() == 0
         && (!tab.isRunning()
             || (count + 1 < spans.size() && endsBy(spans, count, oldestKeysSpan)))) {
       count++;
@@ -31,8 +31,9 @@ record Folding(Books books) {
       List<Span> unreachable = spans.subList(0, count);
       Span folded = new Span(tab, spans.getFirst().number);
       for (Span span : unreachable) {
-        folded.work += span.work;
-        folded.paid += span.paid;
+        folded.add(Usage.ofWork(span.work()));
+        folded.addPaid(span.paid());
+        tab.totals.leaveOut(span);
         // A raise can still give a live grant back.
         span.parts.only(Source::isLive).forEach(folded.parts::add);
       }

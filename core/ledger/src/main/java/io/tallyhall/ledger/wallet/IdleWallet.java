@@ -15,12 +15,15 @@ public final class IdleWallet {
       Reading counted = idle.reading(current);
       end(idle, open, Math.max(0, work - counted.used() - counted.overage()));
     }
-    idle.books().spans().filter(span -> span.holds > 0).toList().forEach(it -> end(idle, it, 0));
+    idle.books().spans().filter(span -> span.holds() > 0).toList().forEach(it -> end(idle, it, 0));
     return idle;
   }
 
   private static void end(Wallet idle, Span span, long work) {
     idle.count(
-        span.tab.key, span.number, new Usage(work, -span.held, -span.holds), idle.leastNextSpan());
+        span.tab.key,
+        span.number,
+        new Usage(work, -span.held(), -span.holds()),
+        idle.leastNextSpan());
   }
 }

@@ -84,10 +84,9 @@ public final class Opening {
       tab.rollover = terms.rollover();
       tab.refunded = refunded;
       ofWork = new Span(tab, 0);
-      ofWork.work = usage.work() - refunded;
+      ofWork.add(Usage.ofWork(usage.work() - refunded));
       ofHolds = hasGrants ? new Span(tab, 0) : ofWork;
-      ofHolds.held = usage.held();
-      ofHolds.holds = usage.holds();
+      ofHolds.add(new Usage(0, usage.held(), usage.holds()));
       tab.spans.addAll(hasGrants ? List.of(ofWork, ofHolds) : List.of(ofWork));
       added.add(tab);
     }

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.wallet;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.limits.CounterKey;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,22 +27,24 @@ public final class Outlook {
 
   /** {@link Answer#NEVER} if no credit will expire. */
   public long creditEndsAtMs() {
-    return live().mapToLong(source -> source.expiresAtMs).min().orElse(Answer.NEVER);
+    return books.creditEndsAtMs();
   }
 
   /** The most that grants can pay for the open span. */
   public long granted() {
     Tab current = books.current();
-    Parts left = new Parts();
-    live()
-        .filter(it -> !it.isSize() && current != null && current.maySpend(it))
-        .forEach(it -> left.add(it, it.left));
-    return left.sum();
+    long sum = 0;
+    for (Source source : books.sources) {
+      if (source.isLive() && !source.isSize() && current != null && current.maySpend(source)) {
+        sum = Math.min(sum + source.left, Rules.MAX_AMOUNT);
+      }
+    }
+    return sum;
   }
 
   /** The ends of their holds change what others can have. */
   public long closedSpansWithHolds() {
-    return books.spans().filter(span -> span.holds > 0 && !books.isOpen(span)).count();
+    return books.holdingSpans().filter(span -> !books.isOpen(span)).count();
   }
 
   public boolean beginsASpanBetween(long afterNumber, long throughNumber) {
@@ -52,7 +55,7 @@ public final class Outlook {
 
   /** Whether some hold's end can raise the current period's limit. */
   public boolean hasHoldsInOtherPeriods() {
-    return books.spans().anyMatch(span -> span.holds > 0 && !span.tab.isCurrent());
+    return books.tabs.stream().anyMatch(tab -> tab.holds() > 0 && !tab.isCurrent());
   }
 
   /** Whether an idle period would add to a balance that stops there. */
@@ -76,7 +79,7 @@ public final class Outlook {
 
   /** With what has been refunded. */
   public long work(CounterKey period) {
-    return refunded(period) + tab(period).sum(span -> span.work);
+    return refunded(period) + tab(period).sum(span -> span.work());
   }
 
   /** The room that refunds have added to that period's limit. */
@@ -88,11 +91,11 @@ public final class Outlook {
    * The part of that period's limit that ended grants have pledged, and only their holds may use.
    */
   public long keptForHolds(CounterKey period) {
-    return tab(period).sum(span -> span.holds == 0 ? 0 : endedPledges(span));
+    return tab(period).totals.holding.stream().mapToLong(Outlook::endedPledges).sum();
   }
 
   private static long endedPledges(Span span) {
-    return span.parts.last(span.paid - span.used()).only(it -> !it.isLive()).sum();
+    return span.parts.last(span.paid() - span.used()).only(it -> !it.isLive()).sum();
   }
 
   /** By how much its usage keeps its limit above a cut. */

@@ -44,6 +44,11 @@ final class Parts {
     amounts.forEach(action);
   }
 
+  boolean hasAny(Predicate<Source> wanted) {
+    return amounts.entrySet().stream()
+        .anyMatch(it -> it.getValue() > 0 && wanted.test(it.getKey()));
+  }
+
   Parts only(Predicate<Source> wanted) {
     Parts kept = new Parts();
     // A sorted copy takes no comparisons, which counts with thousands of grants.

@@ -40,16 +40,16 @@ public final class Restatement {
       return new Closed(-1, 0, 0);
     }
     Span span = spans.getFirst();
-    return books.isOpen(span) ? null : new Closed(span.number, span.held, span.holds);
+    return books.isOpen(span) ? null : new Closed(span.number, span.held(), span.holds());
   }
 
   /** The most that the open span can hold, if the period has used at least that much. */
   public long roomForHolds(CounterKey period, long used) {
     Tab tab = tab(period);
     long closedUsed = tab.refunded + tab.sum(span -> books.isOpen(span) ? 0 : span.used());
-    long closedHeld = tab.sum(span -> books.isOpen(span) ? 0 : span.held);
+    long closedHeld = tab.sum(span -> books.isOpen(span) ? 0 : span.held());
     return Math.max(
-        0, tab.taken() + books.room(tab).sum() - closedHeld - Math.max(used, closedUsed));
+        0, tab.taken() + books.roomIn(tab, _ -> true) - closedHeld - Math.max(used, closedUsed));
   }
 
   /**
@@ -60,19 +60,16 @@ public final class Restatement {
     Tab tab = tab(period);
     kept.put(tab, holds);
     for (Span span : tab.spans) {
-      span.held = 0;
-      span.holds = 0;
+      span.add(new Usage(0, -span.held(), -span.holds()));
     }
     for (Held hold : holds) {
-      Span span = tab.spansOf(hold.keysSpan).getFirst();
-      span.held += hold.amount;
-      span.holds++;
+      tab.spansOf(hold.keysSpan).getFirst().add(Usage.ofHold(hold.amount));
     }
     tab.refunded = Math.min(work, refunded);
-    addWork(period, work - tab.refunded - tab.sum(span -> span.work));
+    addWork(period, work - tab.refunded - tab.totals.work);
     if (tab.isCurrent() && !tab.soft) {
       Span open = tab.spans.getLast();
-      open.paid = Math.max(open.paid, open.held);
+      open.addPaid(Math.max(0, open.held() - open.paid()));
     }
   }
 
@@ -84,15 +81,15 @@ public final class Restatement {
     }
     long rest = amount;
     for (Span span : tab.spans.reversed()) {
-      long part = Math.max(rest, -span.work);
-      span.work += part;
+      long part = Math.max(rest, -span.work());
+      span.add(Usage.ofWork(part));
       rest -= part;
       if (books.isOpen(span)) {
-        span.paid = Math.min(span.paid, span.work + (tab.soft ? 0 : span.held));
+        span.addPaid(Math.min(0, span.work() + (tab.soft ? 0 : span.held()) - span.paid()));
       } else if (span.unpaid() < 0) {
         span.parts.last(-span.unpaid()).forEach(span::giveBack);
         // Folding has dropped the sources of any rest.
-        span.paid += Math.min(0, span.unpaid());
+        span.addPaid(Math.min(0, span.unpaid()));
       }
     }
   }

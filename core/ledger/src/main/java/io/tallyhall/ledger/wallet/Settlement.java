@@ -15,7 +15,7 @@ record Settlement(Books books) {
     }
     settleAll(tabs);
     for (Tab tab : tabs) {
-      tab.spans.removeIf(span -> span.isEmpty() && !books.isOpen(span));
+      tab.dropEmptySpans();
       boolean waits = tab.holds() > 0 || (tab.awaitedHolds > 0 && tab.mayCallBack());
       if (!waits) {
         tab.awaitedHolds = 0;
@@ -43,11 +43,12 @@ record Settlement(Books books) {
     if (tab.soft
         && tab.isCurrent()
         && size.left < 0
-        && books.pledges(tab.spans.stream()).of(size) > 0) {
+        && books.pledges(tab.totals.holding.stream()).of(size) > 0) {
       // A soft limit's cut stops at what is used, whatever is held.
       unpledge(tab, Rules.MAX_AMOUNT);
     }
-    new Relief(size, tab.isCurrent() ? size.left : books.room(tab).of(size), tab.spans).apply();
+    new Relief(size, tab.isCurrent() ? size.left : books.roomIn(tab, size::equals), tab.spans)
+        .apply();
     // The grants that this has freed pay the oldest debt first.
     books.tabs.subList(0, books.tabs.indexOf(tab) + 1).stream()
         .filter(it -> !it.isFinal() && it.debt() > 0)
@@ -64,7 +65,7 @@ record Settlement(Books books) {
 
   private void repay(Tab tab) {
     callBackSize(tab, tab.debt());
-    books.pay(tab.spans, Span::debt, books.room(tab));
+    books.pay(tab.spans, Span::debt, books.room(tab, tab.debt()));
     if (tab.soft && tab.debt() > 0) {
       Parts freed = unpledge(tab, tab.debt());
       // What a size gets back pays for its cut first.
@@ -85,11 +86,10 @@ record Settlement(Books books) {
     if (tab.size.rolled == 0) {
       return 0;
     }
-    Parts spare = books.spare();
-    long lacking = Math.min(wanted, tab.reach.of(tab.size)) - spare.of(tab.size);
+    long lacking = Math.min(wanted, tab.reach.of(tab.size)) - books.spare(tab.size);
     // What came back to a size that has been cut would pay for the cut, and not for the tab.
     long rolled = tab.size.left < 0 ? 0 : tab.size.rolled;
-    return Math.clamp(lacking, 0, Math.min(rolled, spare.of(books.rollover())));
+    return Math.clamp(lacking, 0, Math.min(rolled, books.spare(books.rollover())));
   }
 
   void callBackSize(Tab tab, long wanted) {
@@ -101,7 +101,7 @@ record Settlement(Books books) {
    * first, whichever span has it, since only then does a sum of calls take what each would have.
    */
   Parts unpledge(Tab tab, long amount) {
-    Parts freed = books.pledges(tab.spans.stream()).last(amount);
+    Parts freed = books.pledges(tab.totals.holding.stream()).last(amount);
     Parts rest = freed.first(amount);
     for (Span span : tab.spans.reversed()) {
       Parts pledges = books.pledges(span);

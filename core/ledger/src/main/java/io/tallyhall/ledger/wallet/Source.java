@@ -72,6 +72,11 @@ final class Source implements Comparable<Source> {
     return untilSpan == LIVE;
   }
 
+  /** What it can still pay, before the open span is dealt. */
+  long available() {
+    return isLive() ? Math.max(0, left) : 0;
+  }
+
   boolean isTakenBack() {
     return takenBack != NOT_TAKEN_BACK;
   }

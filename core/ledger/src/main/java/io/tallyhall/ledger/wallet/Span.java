@@ -11,17 +11,47 @@ final class Span {
   final Parts parts = new Parts();
 
   /** Less what has been refunded. */
-  long work;
+  private long work;
 
-  long held;
-  long holds;
+  private long held;
+  private long holds;
 
   /** For work and for holds. */
-  long paid;
+  private long paid;
 
   Span(Tab tab, long number) {
     this.tab = tab;
     this.number = number;
+  }
+
+  long work() {
+    return work;
+  }
+
+  long held() {
+    return held;
+  }
+
+  long holds() {
+    return holds;
+  }
+
+  long paid() {
+    return paid;
+  }
+
+  void add(Usage change) {
+    tab.totals.leaveOut(this);
+    work += change.work();
+    held += change.held();
+    holds += change.holds();
+    tab.totals.include(this);
+  }
+
+  void addPaid(long amount) {
+    tab.totals.leaveOut(this);
+    paid += amount;
+    tab.totals.include(this);
   }
 
   /** A hard limit pays for its holds first, and a soft one for its work. */
@@ -50,7 +80,7 @@ final class Span {
   /** How a closed span takes from a source, or gives back to it if the amount is negative. */
   void draw(Source source, long amount) {
     parts.add(source, amount);
-    paid += amount;
+    addPaid(amount);
     source.left -= amount;
     tab.noteSpare(source, -amount);
   }

@@ -21,7 +21,7 @@ record Succession(Books books, long nextSpan) {
       }
     } else if (terms.size() >= tab.size.amount) {
       books.pinOpenSpan();
-    } else if (tab.size.left - tab.spans.getLast().paid < tab.size.amount - terms.size()) {
+    } else if (tab.size.left - tab.spans.getLast().paid() < tab.size.amount - terms.size()) {
       books.closeSpan(nextSpan);
     }
     boolean isCut = terms.size() < tab.size.amount;

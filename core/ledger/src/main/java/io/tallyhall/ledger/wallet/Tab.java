@@ -26,6 +26,7 @@ final class Tab {
   final long firstSpan;
 
   final List<Span> spans = new ArrayList<>();
+  final SpanTotals totals = new SpanTotals();
 
   /** Unless it is current: what it left of each source, which is all that it may still take. */
   final Parts reach = new Parts();
@@ -78,27 +79,35 @@ final class Tab {
     return source.isSize() ? source.equals(size) : source.isCredit() || source.family == family;
   }
 
+  /** The most that it may take of that source, however much is spare. */
+  long mostOf(Source source) {
+    if (!isCurrent()) {
+      return reach.of(source);
+    }
+    return maySpend(source) ? Long.MAX_VALUE : 0;
+  }
+
   boolean mayCallBack() {
-    return debt() > 0 && reach.only(Source::isLive).sum() > 0;
+    return debt() > 0 && reach.hasAny(Source::isLive);
   }
 
   /** Whether live grants have paid in place of a size that its successor had taken. */
   boolean waitsFor(Source shared) {
     return reach.of(shared) > 0
-        && sum(span -> span.parts.only(it -> it.isLive() && !it.isSize()).sum()) > 0;
+        && spans.stream().anyMatch(span -> span.parts.hasAny(it -> it.isLive() && !it.isSize()));
   }
 
   long debt() {
-    return sum(Span::debt);
+    return totals.work - totals.used;
   }
 
   long holds() {
-    return sum(span -> span.holds);
+    return totals.holds;
   }
 
   /** The part of its limit that is used or pledged. */
   long taken() {
-    return refunded + sum(span -> span.paid);
+    return refunded + totals.paid;
   }
 
   /**
@@ -121,6 +130,14 @@ final class Tab {
     return spans.stream().mapToLong(figure).sum();
   }
 
+  void dropEmptySpans() {
+    for (int i = spans.size() - (isCurrent() ? 2 : 1); i >= 0; i--) {
+      if (spans.get(i).isEmpty()) {
+        totals.leaveOut(spans.remove(i));
+      }
+    }
+  }
+
   void noteSpare(Source source, long more) {
     if (!isCurrent()) {
       reach.add(source, more);
@@ -130,7 +147,14 @@ final class Tab {
   /** Where a key with that number lies, newest first. Only an {@link Opening} makes two. */
   List<Span> spansOf(long keysNumber) {
     long number = Math.max(keysNumber, firstSpan);
-    List<Span> earlier = spans.reversed().stream().filter(it -> it.number <= number).toList();
-    return earlier.stream().takeWhile(it -> it.number == earlier.getFirst().number).toList();
+    int end = spans.size();
+    while (end > 0 && spans.get(end - 1).number > number) {
+      end--;
+    }
+    int start = end;
+    while (start > 0 && spans.get(start - 1).number == spans.get(end - 1).number) {
+      start--;
+    }
+    return List.copyOf(spans.subList(start, end).reversed());
   }
 }

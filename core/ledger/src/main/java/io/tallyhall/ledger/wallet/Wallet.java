@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Wallet {
   private static final int WALLET_BYTES = 240;
   private static final int SOURCE_BYTES = 200;
-  private static final int TAB_BYTES = 320;
+  private static final int TAB_BYTES = 440;
   private static final int SPAN_BYTES = 240;
   private static final int PART_BYTES = 64;
 
@@ -155,8 +155,7 @@ public final class Wallet {
 
   /** The least {@code nextSpan} that it would take. */
   public long leastNextSpan() {
-    boolean isInUse = books.spans().anyMatch(it -> it.number == books.spanNumber && !it.isEmpty());
-    return books.spanNumber + (isInUse ? 1 : 0);
+    return books.spanNumber + (books.isInUse(books.spanNumber) ? 1 : 0);
   }
 
   /** What its keeper must know beyond the amounts. */
@@ -184,23 +183,23 @@ public final class Wallet {
   public long room(CounterKey period) {
     Tab tab = tab(period);
     if (tab.isCurrent() || tab.size.rolled == 0) {
-      return books.room(tab).sum();
+      return books.roomIn(tab, _ -> true);
     }
     Wallet trial = copy();
     new Settlement(trial.books).callBackSize(trial.tab(period), Rules.MAX_AMOUNT);
-    return trial.books.room(trial.tab(period)).sum();
+    return trial.books.roomIn(trial.tab(period), _ -> true);
   }
 
   public Reading reading(CounterKey period) {
     Tab tab = tab(period);
     long room =
         tab.isCurrent() || tab.debt() > 0
-            ? books.room(tab).only(source -> tab.isCurrent() || !source.isCredit()).sum()
+            ? books.roomIn(tab, source -> tab.isCurrent() || !source.isCredit())
             : tab.unspent();
     return new Reading(
         tab.taken() + room,
-        tab.refunded + tab.sum(Span::used),
-        Tab.bounded(tab.sum(span -> span.held)),
+        tab.refunded + tab.totals.used,
+        Tab.bounded(tab.totals.held),
         tab.debt(),
         tab.isFinal());
   }
@@ -232,7 +231,7 @@ public final class Wallet {
     Span open = current.spans.getLast();
     Wallet trial = copy();
     trial.count(
-        current.key, open.number, new Usage(work, -open.held, -open.holds), leastNextSpan());
+        current.key, open.number, new Usage(work, -open.held(), -open.holds()), leastNextSpan());
     return trial.balances();
   }
 
@@ -251,10 +250,17 @@ public final class Wallet {
 
   /** An estimate from above of the heap that it takes. */
   public long footprintBytes() {
-    return WALLET_BYTES
-        + books.sources.stream().mapToLong(it -> SOURCE_BYTES + 2L * it.key.length()).sum()
-        + books.tabs.stream().mapToLong(tab -> TAB_BYTES + bytesOf(tab.reach)).sum()
-        + books.spans().mapToLong(span -> SPAN_BYTES + bytesOf(span.parts)).sum();
+    long bytes = WALLET_BYTES;
+    for (Source source : books.sources) {
+      bytes += SOURCE_BYTES + 2L * source.key.length();
+    }
+    for (Tab tab : books.tabs) {
+      bytes += TAB_BYTES + bytesOf(tab.reach);
+      for (Span span : tab.spans) {
+        bytes += SPAN_BYTES + bytesOf(span.parts);
+      }
+    }
+    return bytes;
   }
 
   private static long bytesOf(Parts parts) {

@@ -92,9 +92,17 @@ class WalletLawsTest {
       Parts parts = books.isOpen(span) ? books.openParts() : span.parts;
       parts.forEach((_, part) -> assertThat(part).isNotNegative());
       parts.forEach(spent::add);
-      assertThat(parts.sum()).isEqualTo(span.paid);
-      assertThat(span.used()).isBetween(0L, span.work);
+      assertThat(parts.sum()).isEqualTo(span.paid());
+      assertThat(span.used()).isBetween(0L, span.work());
       assertThat(span.unpaid()).isNotNegative();
+    }
+    for (Tab tab : books.tabs) {
+      assertThat(List.of(tab.totals.work, tab.totals.held, tab.totals.paid, tab.debt()))
+          .containsExactly(
+              tab.sum(Span::work), tab.sum(Span::held), tab.sum(Span::paid), tab.sum(Span::debt));
+      assertThat(tab.totals.holding.stream().mapToLong(Span::holds).sum())
+          .isEqualTo(tab.holds())
+          .isEqualTo(tab.sum(Span::holds));
     }
     long rolled = books.sources.stream().mapToLong(source -> source.rolled).sum();
     Parts spare = books.spare();

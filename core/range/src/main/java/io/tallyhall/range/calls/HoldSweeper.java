@@ -20,8 +20,10 @@ import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeTime;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -36,6 +38,12 @@ public final class HoldSweeper {
 
   private static final long LONGEST_REST_MS = Holds.GRACE_MS * 2 / 5;
 
+  /**
+   * An end may visit each of its workspace's grants, on every replica, while other workspaces wait.
+   * So one workspace's ends in the log, times its grants, stay below this.
+   */
+  private static final long MOST_GRANT_VISITS = 250_000;
+
   private final ProposalPipeline pipeline;
   private final OverdueHolds overdue;
   private final RangeTime time;
@@ -44,6 +52,7 @@ public final class HoldSweeper {
   private final Escrow escrow;
   private final Predicate<Position> isCommitting;
   private final Set<Position> expiring = new HashSet<>();
+  private final Map<Long, Integer> expiringByWorkspace = new HashMap<>();
 
   /** The holds that this sweep has found, which home will end in the order of their expiries. */
   private final List<HoldTerms> inTurn = new ArrayList<>();
@@ -136,7 +145,7 @@ public final class HoldSweeper {
     // Totals that may come out short stay in the ledger as a waiting commit.
     skippedAny |=
         totals != null && (gathered != null || !hold.cost().covers(totals) || account.hasCredit());
-    if (!expiring.add(position)) {
+    if (!beginEnd(hold)) {
       return;
     } else if (gathered == null || totals != null) {
       pipeline.submit(new Command.Review(position), new Expiry(position, false));
@@ -160,7 +169,7 @@ public final class HoldSweeper {
       Position position = hold.position();
       if (expiring.size() < node.expiringAtOnce()
           && advancing.contains(position.workspace())
-          && expiring.add(position)) {
+          && beginEnd(hold)) {
         pipeline.submit(new Command.Review(position), new Expiry(position, false));
       }
     }
@@ -172,7 +181,7 @@ public final class HoldSweeper {
   private void claimInTurn() {
     inTurn.sort(Comparator.comparingLong(HoldTerms::expiresAtMs));
     for (HoldTerms hold : inTurn) {
-      if (hasRoomForClaims() && expiring.add(hold.position())) {
+      if (hasRoomForClaims() && beginEnd(hold)) {
         claimEnd(ledger.accounts().get(hold.position(), hold.rank()), hold.position());
       }
     }
@@ -189,8 +198,26 @@ public final class HoldSweeper {
     escrow.holder(account).claim(new Command.Review(position), new Expiry(position, true));
   }
 
+  /** False if it is under way already, or must wait for a later sweep. */
+  private boolean beginEnd(HoldTerms hold) {
+    Position position = hold.position();
+    if (expiring.contains(position)) {
+      return false;
+    }
+    int underWay = expiringByWorkspace.getOrDefault(position.workspace(), 0);
+    long grants = ledger.accounts().get(position, hold.rank()).footprint().grants();
+    if (underWay * grants >= MOST_GRANT_VISITS) {
+      skippedAny = true;
+      return false;
+    }
+    expiringByWorkspace.put(position.workspace(), underWay + 1);
+    return expiring.add(position);
+  }
+
   private void expired(Position position) {
-    expiring.remove(position);
+    if (expiring.remove(position)) {
+      expiringByWorkspace.computeIfPresent(position.workspace(), (_, n) -> n == 1 ? null : n - 1);
+    }
     if (behind && expiring.size() <= node.expiringAtOnce() / 2) {
       behind = false;
       node.soon(this::sweep);

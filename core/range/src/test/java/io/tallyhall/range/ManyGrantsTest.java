@@ -1,0 +1,61 @@
+package io.tallyhall.range;
+
+import static io.tallyhall.range.Rig.SHOP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.tallyhall.api.Request;
+import java.lang.management.ManagementFactory;
+import org.junit.jupiter.api.Test;
+
+/** Holds from before the last of many grants expire. Bytes allocated stand in for time here. */
+class ManyGrantsTest {
+  private static final int HOLDS = 600;
+
+  @Test
+  void anEndCostsLittleMoreBesideAThousandGrantsThanBesideTen() {
+    long few = bytesToEndHolds(rigWithExpiredHolds(10));
+    assertThat(bytesToEndHolds(rigWithExpiredHolds(1_000))).isLessThan(2 * few);
+  }
+
+  @Test
+  void otherWorkspacesWaitBehindOnlySomeOfTheEnds() {
+    Rig rig = rigWithExpiredHolds(1_000);
+
+    rig.pass(10);
+    assertThat(openHolds(rig)).isBetween(HOLDS / 2, HOLDS - 1);
+
+    rig.pass(100);
+    assertThat(openHolds(rig)).isZero();
+    rig.assertSound();
+  }
+
+  private static Rig rigWithExpiredHolds(int grants) {
+    Rig rig = new Rig(7, 2_000);
+    rig.put("tokens", 0);
+    for (int i = 0; i < grants; i++) {
+      rig.ask(new Request.Grant(SHOP, "tokens", "grant" + i, 1_000, null));
+      rig.charge("job" + i, 10);
+    }
+    for (int i = 0; i < HOLDS; i++) {
+      rig.reserve("hold" + i, 1, 10_000);
+    }
+    rig.ask(new Request.Grant(SHOP, "tokens", "last", 1, null));
+    assertThat(openHolds(rig)).isEqualTo(HOLDS);
+    rig.skipTo(rig.millis() + 20_000);
+    return rig;
+  }
+
+  private static long bytesToEndHolds(Rig rig) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    rig.pass(100);
+    long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+    assertThat(openHolds(rig)).isZero();
+    return bytes;
+  }
+
+  private static int openHolds(Rig rig) {
+    return ((RangeMachine) rig.ranges.getFirst().machine).ledger().holds().size();
+  }
+}
