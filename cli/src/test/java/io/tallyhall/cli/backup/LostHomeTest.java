@@ -31,7 +31,7 @@ class LostHomeTest {
   LostHomeTest() throws IOException {}
 
   static IntStream seeds() {
-    return RandomRestores.seeds(IntStream.of(22, 48, 59));
+    return RandomRestores.seeds(IntStream.of(22, 23, 46, 48, 59));
   }
 
   @AfterAll

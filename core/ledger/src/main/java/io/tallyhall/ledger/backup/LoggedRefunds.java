@@ -88,15 +88,19 @@ final class LoggedRefunds {
   }
 
   private Fate count(WorkLine logged) {
-    if (work.hasRefund(logged)) {
-      return Fate.IN_BACKUP;
-    }
     Bill bill = billOf(logged);
     WorkLine line = bill == null ? logged : logged.by(bill.party);
+    Cost cost = budgets.limitSet().costOf(line.amounts().withoutZeros());
+    if (work.hasRefund(logged)) {
+      // Its key is there, but home's image lacks what it gave back.
+      if (work.refundedAtMs(logged) > budgets.startMs() && bill != null && cost != null) {
+        countEachPart(line, bill, cost);
+      }
+      return Fate.IN_BACKUP;
+    }
     Fate fate =
         biller.fateIfAbsent(
             line, biller.gaps().missingThroughMsAt(line.decidedAt(line.position())));
-    Cost cost = budgets.limitSet().costOf(line.amounts().withoutZeros());
     if (fate == Fate.IN_DOUBT) {
       for (Limit limit : budgets.limitSet().remembered()) {
         if (line.amounts().get(limit.spec().meter()) > 0) {
@@ -174,13 +178,16 @@ final class LoggedRefunds {
       Limit limit = budgets.limitSet().limit(id);
       MergedBudget budget = budgets.periods().at(id, line.timeMs());
       Refunded refunded = new Claim.Refund(cost, bill.decidedAtMs).in(limit, budget.period);
+      if (limit.spec().isPooled() && work.hasRefund(line)) {
+        budget.uncountFromLaterHolders(refunded, budgets.startMs());
+      }
       if (limit.spec().isPooled() && line.timeMs() <= budgets.startMs()) {
         budget.count(refunded);
       } else if (limit.spec().isPooled()) {
         budgets
             .events()
             .addRefund(line.place(), budget, refunded.amount(), bill.decidedAtMs, line.timeMs());
-      } else {
+      } else if (!work.hasRefund(line)) {
         refundParty(bill, limit, refunded.amount(), line.timeMs());
       }
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One limit's totals for one period, over all holders, and the logged work that fell into it. */
 final class MergedBudget {
   /** What one holder's image adds to the totals. */
-  private record Share(long imageMs, long used, long overage) {}
+  private record Share(long imageMs, long used, long overage, Refunded refunded) {}
 
   final int limit;
   final String name;
@@ -75,7 +75,7 @@ final class MergedBudget {
     repaid += holder.repaid();
     long moved = Math.min(repaid, own.overage());
     repaid -= moved;
-    shares.add(new Share(imageMs, own.used() + moved, own.overage() - moved));
+    shares.add(new Share(imageMs, own.used() + moved, own.overage() - moved, own.refunded()));
     used += shares.getLast().used;
     overage = sum(overage, shares.getLast().overage);
   }
@@ -84,6 +84,19 @@ final class MergedBudget {
   void count(Refunded refund) {
     isImaged = true;
     refunded = refunded.plus(refund);
+  }
+
+  /** For a refund that is made again. A split may have left its count with a range that is lost. */
+  void uncountFromLaterHolders(Refunded refund, long startMs) {
+    Refunded earlier =
+        shares.stream()
+            .filter(it -> it.imageMs <= startMs)
+            .map(Share::refunded)
+            .reduce(Refunded.NONE, Refunded::plus);
+    refunded =
+        new Refunded(
+            Math.max(earlier.amount(), refunded.amount() - refund.amount()),
+            Math.max(earlier.room(), refunded.room() - refund.room()));
   }
 
   /**

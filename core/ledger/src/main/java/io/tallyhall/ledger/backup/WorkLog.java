@@ -283,8 +283,12 @@ public final class WorkLog {
 
   /** Whether the backup has that refund. An older one is of an earlier use of the key. */
   boolean hasRefund(WorkLine line) {
-    return refundedAtMs.getOrDefault(halfOf(line.position()), Long.MIN_VALUE)
-        >= line.timeMs() - WorkBiller.MISDATED_MS;
+    return refundedAtMs(line) >= line.timeMs() - WorkBiller.MISDATED_MS;
+  }
+
+  /** By the backup; the least long if that has no refund of the line's key. */
+  long refundedAtMs(WorkLine line) {
+    return refundedAtMs.getOrDefault(halfOf(line.position()), Long.MIN_VALUE);
   }
 
   Collection<WorkLine> releasesOf(String workspace) {
