@@ -136,7 +136,8 @@ public final class SoleLedger {
 
   private void advanceWallets() {
     boolean goesOn = ledger.usesFormat7();
-    while (goesOn && (account().hasCredit() || account().wallets().dueAtMs() <= ledger.timeMs())) {
+    while (goesOn
+        && (account().awaitsAWallet() || account().wallets().dueAtMs() <= ledger.timeMs())) {
       long version = account().roomVersion();
       var walk = new CalendarWalk(account(), ledger.timeMs(), calendar::periodOf);
       walk.opens().forEach(ledger::apply);

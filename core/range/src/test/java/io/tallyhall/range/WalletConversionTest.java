@@ -8,6 +8,7 @@ import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PeriodKind;
@@ -19,6 +20,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.ledger.budget.Account;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +30,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Accounts that cluster format 6 has made become wallets with the same bills and balances. */
 class WalletConversionTest {
@@ -159,8 +161,37 @@ class WalletConversionTest {
     assertThat(rig.usage().remaining()).isEqualTo(100);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1, false, 0, 1000", "1, false, 1000, 0", "1, true, 100, 900", "1, true, 700, 300",
+    "3, false, 0, 1000", "3, false, 1000, 0", "3, true, 100, 900", "3, true, 700, 300"
+  })
+  void aHoldFromBeforeTwoOldChangesCountsAsItEndsThoughNoCallOpensAWallet(
+      int ranges, boolean wasSoft, long work, long remaining) {
+    for (boolean soft : List.of(wasSoft, !wasSoft)) {
+      var limit = new PlanLimit("plain", HARD.withSoft(soft), 1_000);
+      rig.ask(PlanChange.put(Plan.of("soft-" + soft, limit), false, 0));
+    }
+    PlansTest.put(rig, EDIT.onPlan("hard"));
+    PlansTest.put(rig, EDIT.onPlan("soft-" + wasSoft));
+    if (ranges > 1) {
+      rig.split(ranges);
+      rig.settle();
+    }
+    rig.reserve("held", 400, TTL_MS);
+    PlansTest.put(rig, EDIT.onPlan("soft-" + !wasSoft));
+    rig.pass(10);
+    PlansTest.put(rig, EDIT.anchoredAt(new WorkspaceEdit.Anchor(rig.millis(), "UTC")));
+    rig.clusterFormat = 7;
+    rig.pass(100);
+
+    decided(rig, Decide.commit(SHOP, "held", tokens(work)));
+
+    assertThat(rig.usage().remaining()).isEqualTo(remaining);
+    rig.assertSound();
+  }
+
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aHoldOfALimitReplacedBeforeTheUpgradeFreesItsSuccessorsRoom() {
     rig.reserve("held", 150, TTL_MS);
     PlansTest.put(rig, EDIT.onPlan("soft"));
@@ -169,6 +200,20 @@ class WalletConversionTest {
     decided(rig, Decide.release(SHOP, "held"));
 
     assertThat(rig.usage().remaining()).isEqualTo(200);
+  }
+
+  @Test
+  void aSplitHomeAnnouncesAnOldWaitingChangeBeforeItIsDue() {
+    PlansTest.put(rig, EDIT.onPlan("hard"));
+    rig.split(3);
+    rig.settle();
+    var put = new WorkspaceChange.Put(EDIT.onPlan("prepaid"), rig.millis() + HOUR_MS / 2);
+    decided(rig, new WorkspaceChange(SHOP, put, ChangeTerms.of(0)));
+
+    rig.clusterFormat = 7;
+    rig.pass(100);
+
+    assertThat(account().order().isAnnounced()).isTrue();
   }
 
   private void takeStep(SplittableRandom random, int step, List<Object> story) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.ledger.budget.CreditPools.Place;
 import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.wallet.Grant;
 import io.tallyhall.ledger.wallet.Opening;
@@ -47,6 +48,12 @@ record WalletConversion(Account home, long nowMs) {
                     || place.credits().outlastsItsPeriod()
                     || place.allotment().pool().granted() > 0)
         .forEach(place -> addPeriod(opening, place));
+    if (current != null) {
+      Limit live = home.limitSet().limit(current.limit());
+      if (home.peek(live.id(), nowMs).period().contains(live.lastSwitchMs())) {
+        home.takeovers().predecessorsOf(live).forEach(old -> opening.shareSize(old, current));
+      }
+    }
     opening.finish(current, nowMs, nextSpan);
   }
 

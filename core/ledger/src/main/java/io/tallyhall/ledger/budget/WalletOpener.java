@@ -12,6 +12,7 @@ import io.tallyhall.ledger.wallet.Wallet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -46,11 +47,13 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
   /** Opens those that wait, and those for credit of cluster format 6. Returns whether it did. */
   public boolean openWaiting() {
     List<Limit> limits =
-        Stream.concat(
+        Stream.of(
                 home.credits().all().stream().map(CreditPools.Place::limit),
+                home.takeovers().awaitingAWallet().stream(),
                 home.purses.stream()
                     .filter(purse -> purse.state == Purse.State.COUNTING)
                     .map(purse -> home.limitSet().limit(purse.limit)))
+            .flatMap(Function.identity())
             .toList();
     boolean opened = false;
     for (Limit limit : limits) {

@@ -50,6 +50,31 @@ public final class Opening {
     return new OpeningTab(terms, usage, refunded, hasGrants);
   }
 
+  /**
+   * Lets one added period share the size of another that {@link OpeningTab#tookOver took over} its
+   * usage. It keeps its own if it has used more since, which its refunds would add to that size.
+   */
+  public void shareSize(CounterKey predecessor, CounterKey successor) {
+    Source shared = findAdded(successor).orElseThrow().size;
+    Tab tab = findAdded(predecessor).orElse(null);
+    if (tab == null || tab.sum(span -> span.parts.of(tab.size)) > shared.takenOver) {
+      return;
+    }
+    for (Span span : tab.spans) {
+      shared.takenOver -= span.parts.of(tab.size);
+      span.parts.add(shared, span.parts.of(tab.size));
+      span.parts.sources().remove(tab.size);
+    }
+    tab.reach.set(shared, tab.reach.of(tab.size));
+    tab.reach.sources().remove(tab.size);
+    tab.sizeGivenUp = Math.max(0, tab.size.amount - shared.amount);
+    tab.size = shared;
+  }
+
+  private Optional<Tab> findAdded(CounterKey period) {
+    return added.stream().filter(tab -> tab.key.equals(period)).findAny();
+  }
+
   /** {@code current} is null unless one of the added periods is to be the current one. */
   public void finish(@Nullable CounterKey current, long nowMs, long nextSpan) {
     books.takeNumber(nextSpan);

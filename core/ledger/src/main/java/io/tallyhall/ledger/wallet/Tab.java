@@ -36,6 +36,9 @@ final class Tab {
   /** A limit and its successor have the same one. */
   Source size;
 
+  /** By how much its own size was larger than the one that an {@link Opening} made it share. */
+  long sizeGivenUp;
+
   /** Tabs of one family have the same plain grants. */
   long family;
 
@@ -115,7 +118,7 @@ final class Tab {
    * that, but is counted only now and then, so this period's limit must not depend on it.
    */
   long unspent() {
-    long ofSize = size.amount - size.rolled - sum(span -> span.parts.of(size));
+    long ofSize = size.amount + sizeGivenUp - size.rolled - sum(span -> span.parts.of(size));
     long ofGrants = reach.only(it -> it.isLive() && !it.isSize() && !it.isCredit()).sum();
     return Math.min(
         headroom(), Math.clamp(ofSize, 0, Math.max(0, reach.of(size) - size.rolled)) + ofGrants);

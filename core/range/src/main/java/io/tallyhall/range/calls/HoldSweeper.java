@@ -159,7 +159,7 @@ public final class HoldSweeper {
     return !account.keepsOrder()
         && account.limitSet().settings().dueAtMs() <= time.nowMs()
         && node.usesFormat7()
-        && (!account.order().isAnnounced() || (account.hasCredit() && !account.isShared()));
+        && (!account.order().isAnnounced() || (account.awaitsAWallet() && !account.isShared()));
   }
 
   /** The log keeps their order, and apply checks each one's turn again. */

@@ -20,6 +20,7 @@ record WalletProposer(LeaderTerm term, Escrow escrow) {
     return term.node().usesFormat7()
         && (account.wallets().dueAtMs() <= Math.min(nowMs, account.changeDueAtMs())
             || account.wallets().areOpening()
+            || !account.takeovers().awaitingAWallet().isEmpty()
             || !account.order().isAnnounced()
             || account.credits().all().stream()
                 .anyMatch(it -> converts(account, it.limit().name())));
