@@ -77,6 +77,13 @@ class Pod:
         self.process.kill()
         self.process.wait()
 
+    def delete(self, seconds: float) -> None:
+        if hook := self.container.get("lifecycle", {}).get("preStop"):
+            command = list(map(self._expand, hook["exec"]["command"]))
+            subprocess.run(command, env=self._env, timeout=seconds, check=False)
+        self.process.terminate()
+        self.process.wait()
+
     def wait_for(self, probe: str) -> None:
         asked = self.container[probe]["httpGet"]
         ports = {each["name"]: each["containerPort"] for each in self.container["ports"]}
@@ -139,6 +146,19 @@ def test_the_pods_found_a_cluster_and_one_comes_back_beside_a_dead_one(
     second.wait_for("livenessProbe")
 
     assert json.loads(second.run(RESERVE, token))["replayed"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a pod stops without looking")
+def test_a_restart_waits_for_an_earlier_pod_that_has_died(pods: list[Pod], tmp_path: Path) -> None:
+    first, second, _ = pods
+    for pod in pods:
+        pod.wait_for("startupProbe")
+    first.run("init", (tmp_path / "secrets/admin.token").read_text())
+    first.kill()
+
+    with suppress(subprocess.TimeoutExpired):
+        second.delete(seconds=20)
+    assert second.process.poll() is None
 
 
 @pytest.mark.parametrize("value", ["image=", "nodes=2", "replicas=5"])

@@ -79,9 +79,7 @@ for (const [how, leave] of Object.entries(LEAVINGS)) {
   });
 }
 
-const BY_ADDRESS = { todo: "a browser keeps each address's storage apart" };
-
-test("grants once if a top-up is entered again at another address", BY_ADDRESS, async () => {
+test("grants once if a top-up is entered again at another address", async () => {
   await visit("elsewhere");
   await page.route("**/limits/tokens/grants", async (route) => {
     if (route.request().method() !== "POST") return route.continue();
@@ -100,6 +98,10 @@ test("grants once if a top-up is entered again at another address", BY_ADDRESS, 
   await press("Confirm");
   await see(/granted 500\./i);
   assert.equal(await granted("elsewhere"), 500);
+
+  await press("Grant it again");
+  await see(/Granted 500\./);
+  assert.equal(await granted("elsewhere"), 1_000);
 });
 
 test("lets an unanswered grant be forgotten, and never resends one of yesterday", async () => {

@@ -200,3 +200,12 @@ def test_the_highest_epoch_goes_with_every_request() -> None:
     client = Client("http://a.invalid", transport=httpx.MockTransport(answer))
     assert all(client.usage("w") for _ in range(5))
     assert sent == [None, None, "3", "3", "3"]
+
+
+@pytest.mark.parametrize("status", [*REFUSALS, "not_found"])
+def test_a_refused_copy_leaves_its_original_to_wait(status: str) -> None:
+    original = Attempt(Call("extend", "POST", (), {}), "", {}, math.inf, math.inf, False)
+    original.waiter = Future[Answer]()
+    refused: Any = status
+    original.copy().end(Answer(refused, "k", "refused"))
+    assert not original.waiter.done()

@@ -1,10 +1,11 @@
 import { Batcher } from "./batching/batcher.js";
 import type { Attempt } from "./batching/entry.js";
 import { byFetch, byNode } from "./batching/exchange.js";
+import { REFUSALS, resolvesDoubt } from "./doubt.js";
 import { Nodes } from "./nodes.js";
 import type { ClientOptions } from "./options.js";
 import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
-import { type Call, isDecision, isRead, safeForProxies } from "./request.js";
+import { type Call, isRead, safeForProxies } from "./request.js";
 import { checkNodeVersion, isNode, isolatesRequests, sendsOnce, unrefTimer } from "./runtime.js";
 
 const OPTIONS = ["token", "timeoutMs", "fetch"];
@@ -18,17 +19,6 @@ const MAX_PAUSE_MS = 500;
 const MIN_ATTEMPT_MS = 50;
 /** For the same reason an attempt waits in the client for only this share of its time. */
 const MAX_SHARE_UNSENT = 0.9;
-
-/** These apply to one attempt only. An earlier attempt may still take effect. */
-const REFUSALS = new Set([
-  "no_limit",
-  "not_found",
-  "too_old",
-  "mismatch",
-  "invalid",
-  "unauthorized",
-  "forbidden",
-]);
 
 /** Repeats a call until it is answered. */
 export class Resender {
@@ -145,12 +135,6 @@ export class Resender {
 /** Whether an unseen copy of the request may have taken effect. A ticket is a step of every change. */
 function mayHideEffect(answer: AnyAnswer, { call, dropped }: Attempt): boolean {
   return answer.ticket === undefined && isUndecided(answer) && !dropped && !isRead(call);
-}
-
-/** True if the answer also binds a late attempt. `clients/conformance/doubts.csv` has each. */
-function resolvesDoubt({ status }: AnyAnswer, call: Call): boolean {
-  const conflictBinds = isDecision(call) && call.op !== "refund";
-  return isRead(call) || (status === "conflict" ? conflictBinds : !REFUSALS.has(status));
 }
 
 function stillInDoubt({ status, message }: AnyAnswer): AnyAnswer {

@@ -1,6 +1,8 @@
 // Histories that a real cluster cannot be made to produce on demand.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Batcher } from "../dist/batching/batcher.js";
+import { Nodes } from "../dist/nodes.js";
 import {
   ALLOWED,
   BUSY,
@@ -35,6 +37,31 @@ test("no refusal speaks for an attempt in doubt", async () => {
       assert.equal(sent.at(-1).body.finish_only, true);
     }
   }
+});
+
+test("a refused copy leaves its original to wait", async () => {
+  const ended = [];
+  const codes = { unauthorized: 401, not_found: 404, conflict: 409 };
+  for (const [status, code] of Object.entries(codes)) {
+    const body = { workspace: "w", key: "k" };
+    await new Promise((answered) => {
+      const exchange = async (_, reader) => {
+        reader.begin(code, () => "");
+        reader.read(JSON.stringify({ ...refusal(status), ...body }));
+        setImmediate(answered);
+      };
+      const nodes = new Nodes(["http://a.invalid", "http://b.invalid"]);
+      const deadline = performance.now() + 60_000;
+      new Batcher(nodes, { exchange, headers: {}, logins: nodes.logins }).addCopyOf({
+        call: { op: "extend", method: "POST", body },
+        content: JSON.stringify(body),
+        sendBy: deadline,
+        deadline,
+        end: (answer) => ended.push(answer.status),
+      });
+    });
+  }
+  assert.deepEqual(ended, ["conflict"]);
 });
 
 test("a call that never arrived is busy, and its key stays open", async () => {

@@ -8,7 +8,7 @@ from collections.abc import Callable, Generator
 from typing import Any, TypeVar
 
 from tallyhall._answers import UNDECIDED, Answer
-from tallyhall._batching.entry import Attempt
+from tallyhall._batching.entry import Attempt, resolves_doubt
 from tallyhall._call import Call
 
 # Any timeout would be too late for a running report or a short hold, or too early for a far leader.
@@ -68,7 +68,7 @@ def _resend(
         timeouts = attempt.timeouts
         in_doubt = attempt.in_doubt or answer.status == "unknown"
         if answer.status not in UNDECIDED:
-            if not in_doubt or _resolves_doubt(answer, call):
+            if not in_doubt or resolves_doubt(answer, call):
                 return answer
             break
         # A ticket is used at once, since any later change would overtake it.
@@ -97,10 +97,3 @@ def _headers(call: Call, ticket: str | None) -> dict[str, str]:
         return {}
     ticketing = {"Tallyhall-Ticket": ticket or "none", "Prefer": "ticket-ok"}
     return {"Idempotency-Key": str(call.change_key), **ticketing}
-
-
-def _resolves_doubt(answer: Answer, call: Call) -> bool:
-    """True if the answer also binds a late attempt. `clients/conformance/doubts.csv` has each."""
-    if answer.status == "conflict" and not call.is_read:
-        return call.is_decision and call.op != "refund"
-    return call.is_read or bool(answer) or answer.status in ("denied", "voided", "expired")

@@ -1,3 +1,4 @@
+import { resolvesDoubt } from "../doubt.js";
 import type { Nodes } from "../nodes.js";
 import { type AnyAnswer, isUndecided } from "../replies.js";
 import { isDecision, isFinishOnly, joinKeyOf } from "../request.js";
@@ -69,10 +70,10 @@ export class Batcher {
     }
   };
 
-  /** Sends it to another node too. A copy that fails leaves it to wait for its own answer. */
+  /** Sends it to another node too. If the copy fails or is refused, it waits for its own answer. */
   addCopyOf(original: Attempt): void {
     const end = (answer: AnyAnswer) => {
-      if (!isUndecided(answer)) {
+      if (!isUndecided(answer) && resolvesDoubt(answer, original.call)) {
         // If it has not left yet, it need not.
         original.sendBy = 0;
         original.end(answer);

@@ -63,8 +63,15 @@ class Attempt:
         return copy
 
 
+def resolves_doubt(answer: Answer, call: Call) -> bool:
+    """True if the answer also binds a late attempt. `clients/conformance/doubts.csv` has each."""
+    if answer.status == "conflict" and not call.is_read:
+        return call.is_decision and call.op != "refund"
+    return call.is_read or bool(answer) or answer.status in ("denied", "voided", "expired")
+
+
 class _OnlyIfDecided:
-    """A copy that fails leaves the original to wait for its own answer."""
+    """A copy that fails or is refused leaves the original to wait for its own answer."""
 
     def __init__(self, original: Attempt) -> None:
         self._original = original
@@ -73,7 +80,7 @@ class _OnlyIfDecided:
         return self._original.waiter.done()
 
     def set_result(self, answer: Answer) -> None:
-        if answer.status not in UNDECIDED:
+        if answer.status not in UNDECIDED and resolves_doubt(answer, self._original.call):
             self._original.end(answer)
 
     def set_exception(self, _: Exception) -> None:

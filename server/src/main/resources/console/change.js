@@ -1,7 +1,15 @@
 /** The dialog through which every change is made: fill in, review, confirm. */
 import { call, Undecided } from "./api.js";
-import { forget, mayResend, remember, unansweredAt } from "./unanswered.js";
-import { element, heading, instant, note, verdict } from "./widgets.js";
+import {
+  forget,
+  KEY_PREFIX,
+  markSeen,
+  mayResend,
+  remember,
+  unansweredAt,
+  unseenTwins,
+} from "./unanswered.js";
+import { count, element, heading, instant, note, verdict } from "./widgets.js";
 
 /** @typedef {{summary: string, effect: string, method: string, path: string, body?: any, addsUp?: boolean, done: (answer: any) => string}} Change */
 /** @typedef {{title: string, fields: Record<string, HTMLElement>, review: () => Change}} Draft */
@@ -47,7 +55,7 @@ export function amountIn(field) {
 
 export function newKey() {
   const words = crypto.getRandomValues(new BigUint64Array(2));
-  return `console-${Array.from(words, (word) => word.toString(36)).join("")}`;
+  return `${KEY_PREFIX}${Array.from(words, (word) => word.toString(36)).join("")}`;
 }
 
 /** @param {() => Promise<Draft>} prepare */
@@ -135,11 +143,29 @@ async function open(prepare) {
     const kept = addsUp ? (earlier ?? { summary, path, body, sentAt: Date.now() }) : undefined;
     const send = sender(change, Boolean(earlier), kept);
     const leave = close();
+    let mayRepeatAnother = addsUp && !earlier;
+    /** @returns {Promise<void>} */
     const confirm = async () => {
       leave.textContent = "Close";
+      if (mayRepeatAnother) {
+        const { grants = [] } = await call(path, { tolerated: ["not_found"] });
+        const twins = unseenTwins(body, grants);
+        mayRepeatAnother = false;
+        if (twins.length > 0) {
+          show([heading(title), ...twinWarning(twins, body.amount)], leave, [
+            "Grant it again",
+            () => {
+              markSeen(twins);
+              return confirm();
+            },
+          ]);
+          return;
+        }
+      }
       const result = verdict(change.done(await send()));
       if (kept && dialog.open) {
         forget(kept);
+        markSeen([body.key]);
       }
       const rest = earlier ? [note("The grant that you have just entered was not sent.")] : [];
       show([heading(title), result, ...rest], close("Close"));
@@ -164,6 +190,19 @@ async function open(prepare) {
     problem.textContent = /** @type {Error} */ (error).message;
     show([], close("Close"));
   }
+}
+
+/**
+ * @param {string[]} keys
+ * @param {number} amount
+ */
+function twinWarning(keys, amount) {
+  return [
+    element("p", { className: "warning" }, `A console has already granted ${count(amount)}.`),
+    note(
+      `That was in another browser or at another address, under the key “${keys.at(-1)}”. Your grant has not been sent.`,
+    ),
+  ];
 }
 
 /**

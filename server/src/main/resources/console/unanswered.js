@@ -7,6 +7,9 @@
 
 /** Keys are remembered for a day at least. */
 const RESENDABLE_MS = 23 * 3_600_000;
+const MOST_SEEN = 2_000;
+
+export const KEY_PREFIX = "console-";
 
 /** @param {string} path */
 const prefixOf = (path) => `unanswered ${path} `;
@@ -33,4 +36,26 @@ export function unansweredAt(path) {
 /** @param {Unanswered} grant */
 export function mayResend(grant) {
   return Date.now() - grant.sentAt < RESENDABLE_MS;
+}
+
+/** @returns {string[]} */
+const seenKeys = () => JSON.parse(localStorage.getItem("seen grants") ?? "[]");
+
+/** @param {string[]} keys */
+export function markSeen(keys) {
+  localStorage.setItem("seen grants", JSON.stringify([...seenKeys(), ...keys].slice(-MOST_SEEN)));
+}
+
+/**
+ * Another browser, or this one at another address, may have lost the answer to the same grant.
+ * @param {{key: string, amount: number}} grant
+ * @param {{key: string, amount: number}[]} made the limit's grants
+ * @returns {string[]} the keys of the console's grants of that amount that were not seen here
+ */
+export function unseenTwins(grant, made) {
+  const seen = new Set([grant.key, ...seenKeys()]);
+  return made
+    .filter(({ key, amount }) => amount === grant.amount && key.startsWith(KEY_PREFIX))
+    .map(({ key }) => key)
+    .filter((key) => !seen.has(key));
 }

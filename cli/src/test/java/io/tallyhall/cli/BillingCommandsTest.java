@@ -185,6 +185,9 @@ class BillingCommandsTest {
     assertFails(export + " --only " + rest, "slow: jobs is not final yet");
     assertThat(run("export --ended-between 2020-01-01 2020-02-01 --only " + rest).err())
         .contains("is the rest of an export with");
+    for (String other : List.of(export.replace("jobs", "x"), export.replace("day,", ""))) {
+      assertThat(run(other + " --only " + rest).err()).contains("--name jobs --period day,month");
+    }
 
     run("commit slow " + reset).ok();
     ProcessCluster.await("the hold's period is final", () -> run(export).code() == 0);

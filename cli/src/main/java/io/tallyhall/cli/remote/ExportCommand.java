@@ -64,7 +64,7 @@ public final class ExportCommand extends RemoteCommand {
   @Option(
       names = "--only",
       paramLabel = "FILE",
-      description = "Only the workspaces that an export of the same time set aside in this file.")
+      description = "Only the workspaces that the same export set aside in this file.")
   @Nullable Path onlyFile;
 
   @Option(names = "--require-final", description = "Fail if any figure could still change.")
@@ -91,19 +91,24 @@ public final class ExportCommand extends RemoteCommand {
       throw new IllegalArgumentException(
           "--set-aside and --only need --ended-between, or --at with --require-final");
     }
-    SetAside setAside = new SetAside(setAsideFile, exportedTime());
+    SetAside setAside = new SetAside(setAsideFile, selection());
     exported = byWindow ? inWindow(api, setAside) : atOneTime(api, setAside);
     return Api.body();
   }
 
-  private String exportedTime() {
-    return endedBetween.isEmpty()
-        ? "--at " + at
-        : "--ended-between " + endedBetween.getFirst() + " " + endedBetween.getLast();
+  private String selection() {
+    String time =
+        endedBetween.isEmpty()
+            ? "--at " + at
+            : "--ended-between " + endedBetween.getFirst() + " " + endedBetween.getLast();
+    String kinds = periods.stream().sorted().distinct().collect(Collectors.joining(","));
+    return time
+        + (name == null ? "" : " --name " + name)
+        + (kinds.isEmpty() ? "" : " --period " + kinds);
   }
 
   private List<String> workspaces(Api api) throws IOException {
-    List<String> only = onlyFile == null ? null : SetAside.read(onlyFile, exportedTime());
+    List<String> only = onlyFile == null ? null : SetAside.read(onlyFile, selection());
     List<String> all = withDeleted(api);
     if (lacksPurged && !skipPurged && (requireFinal || !endedBetween.isEmpty())) {
       throw new IOException(

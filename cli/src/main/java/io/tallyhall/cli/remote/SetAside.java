@@ -21,23 +21,23 @@ final class SetAside {
   private static final int SHOWN = 10;
 
   private final @Nullable Path file;
-  private final String exportedTime;
+  private final String selection;
   private final Map<String, String> reasons = new ConcurrentSkipListMap<>();
 
   /**
    * @param file null if any such workspace is to fail the export
-   * @param exportedTime the options that the later export must repeat
+   * @param selection the options that the later export must repeat
    */
-  SetAside(@Nullable Path file, String exportedTime) {
+  SetAside(@Nullable Path file, String selection) {
     // An earlier list may be all that says which invoices are still to be made.
     if (file != null && Files.exists(file)) {
       throw new IllegalArgumentException("--set-aside: " + file + " exists; name a new file");
     }
     this.file = file;
-    this.exportedTime = exportedTime;
+    this.selection = selection;
   }
 
-  static List<String> read(Path file, String exportedTime) {
+  static List<String> read(Path file, String selection) {
     JsonNode list;
     try {
       list = Api.JSON.readTree(TextFile.read(file, MAX_MEBIBYTES));
@@ -46,7 +46,7 @@ final class SetAside {
     }
     if (!list.path("workspaces").isObject()) {
       throw new IllegalArgumentException("--only: " + file + " was not written by --set-aside");
-    } else if (!list.path("export").asText().equals(exportedTime)) {
+    } else if (!list.path("export").asText().equals(selection)) {
       throw new IllegalArgumentException(
           "--only: %s is the rest of an export with %s"
               .formatted(file, list.path("export").asText()));
@@ -66,7 +66,7 @@ final class SetAside {
   void saveOrFail(PrintWriter err) throws IOException {
     String count = TextTable.grouped(reasons.size());
     if (file != null) {
-      ObjectNode list = Api.body().put("export", exportedTime);
+      ObjectNode list = Api.body().put("export", selection);
       reasons.forEach(list.putObject("workspaces")::put);
       try {
         Files.writeString(
