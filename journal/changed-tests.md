@@ -650,3 +650,7 @@ The audit already judged `"grown": false`, and `CutGrantAuditTest` now has a doc
 | Its new busy seeds | They let a threshold alert be absent on one side beside holds, and skip an empty row whose change raced the period's end | Older seeds have neither excuse |
 | `RestoreGrantsTest`, `RestoreDoubtsTest` | Each reaches a forgotten key again | Stricter |
 | `PlansTest` | The default plan gives version 1,000,000 | As strict |
+
+## Gateways' follow-ups
+
+`GateTest` now tells each run the cluster's time, since stored calls wait for that. Three of its tests demanded an empty folder, and now demand that no file of calls is left, since the folder keeps the note of the time.

@@ -10,10 +10,10 @@ Envoy, nginx and Traefik can each ask a service before they pass a request on, b
 |---|---|
 | Take `X-Request-Id` whenever it is there | A user who repeats one id is replayed `allowed` for free. |
 | The node makes a key and forgets it | A proxy that fails closed refuses a request whose charge then comes through. That overcharges. |
-| **The node makes a key, and follows it up** | The default. After `unknown` or a hang-up it sends a finish-only, and refunds what was allowed. This state is in memory, so it dies with the node. |
+| **The node makes a key, and follows it up** | The default. After `unknown` or a hang-up it sends a finish-only, and refunds what was allowed. The node keeps a copy on disk. |
 | **The operator names the proxy's id** | Also built, for nginx, which repeats a call at the next node. The node must not follow up then, since another may have allowed the same id, and the request been served. |
 
-A refund waits for every range of a workspace, and doubt comes in bursts just when the cluster is slow. So an I/O thread has one follow-up under way for each workspace.
+A refund waits for every range of a workspace, and doubt comes in bursts just when the cluster is slow. So an I/O thread has at most 64 follow-ups under way for each workspace.
 The plan was a timeout of 250 ms in the proxies. The settings have 3 s, which is longer than the node's own 2 s: otherwise each failover would turn into errors and refunds.
 
 ## gRPC

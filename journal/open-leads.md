@@ -46,10 +46,8 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 ### Clients and the command line
 
 - A killed caller loses more than a second of work if the cluster was out of reach, or its event loop was blocked. Python beside 32 computing threads has not been tried.
-- When a client sends a copy of a call to a second node, that node's `unauthorized` or `not_found` may win over the first node's answer.
 - While nodes were paused, some holds of 1 s lapsed in the HTTP clients, and one of 2 s in Python's `AsyncClient`. That was before overdue extensions went to a second node.
 - Java work that outlasts `close` knows only the client's seeds.
-- `export --only` does not check that `--name` and `--period` are those of the first run.
 
 ## Stalls
 

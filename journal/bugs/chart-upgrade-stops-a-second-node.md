@@ -9,7 +9,8 @@
 **Fix.** The chart looks at the pods, and refuses such an upgrade. A change of only `nodes` passes, and so does one after a bad image has stopped at the last pod. A node that dies once the restarts have begun is still not waited for.
 
 **Not chosen.** Ordered pods would never start, since no node is ready alone. A hook that asks `status` would need a token in the cluster.
+A `preStop` hook could wait for the earlier pods' ports without one. It cannot tell an upgrade from an uninstall or a stop of all nodes, which would then hang for the whole grace period. A pod also leaves its service before the hook runs. It was not built, since we have no kubelet to try it on.
 
 **Cost.** Helm must be allowed to list pods. An upgrade that is meant to mend an unready pod may need `upgradeBesideUnreadyPod`.
 
-**Tests.** `test_an_upgrade_stops_no_pod_beside_an_unready_one` covers the rule, but not the look-up.
+**Tests.** `test_an_upgrade_stops_no_pod_beside_an_unready_one` covers the rule, but not the look-up. `test_a_restart_waits_for_an_earlier_pod_that_has_died` is expected to fail.

@@ -10,7 +10,7 @@
 
 **Not taken.** Only the undocumented `post_action` could ask for a refund at that point. A node cannot refund when nginx hangs up on it either, since nginx also does that before it asks another node.
 
-**Left.** nginx cannot pass on a request whose body never arrives whole, and such a request stays charged.
+**Left.** nginx cannot pass on a request whose body never arrives whole, which needed [a fix of its own](nginx-bills-unfinished-body.md).
 
 **Cost.** The application learns of a hang-up only when it writes its response.
 

@@ -10,6 +10,6 @@
 
 **Not chosen.** With keys that nodes make, each call that nginx repeats after a node's death could be billed twice.
 
-**Cost.** A refused user waits for the second call too. The new settings need every node upgraded. A charge stays if nginx reaches no node for that call, or if the user hangs up and the charge is then allowed.
+**Cost.** A refused user waits for the second call too. The new settings need every node upgraded. A charge stays if every node is dead by then. [Frozen nodes](nginx-bills-users-refused-in-a-freeze.md) and [users who hang up](nginx-bills-users-who-gave-up.md) needed later fixes.
 
 **Tests.** `test_nginx_bills_nobody_whom_it_turns_away_in_an_outage` and `test_only_its_secret_withdraws_a_charge`.

@@ -6,7 +6,7 @@
 
 **Cause.** A follow-up was dated by the machine's clock, and a range judges that date by the cluster's.
 
-**Fix.** The node corrects the date by its clock's last known error. A record that it takes before it has ever learnt the time still has the machine's date.
+**Fix.** The node corrects the date by its clock's last known error. A record that it takes before it has ever learnt the time needed [a later fix](wrong-clock-drops-stored-records.md).
 
 **Cost.** The node reads its own agreed time four times a second.
 
