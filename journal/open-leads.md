@@ -19,6 +19,7 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 ### Bills
 
+- In seed 21312 at be33916d, a subject's limit went from 1 to 20 to 6 across two anchors, and read 17 of 17. The audit wants at most 6, and seems to be wrong.
 - A replaced soft limit's hold can keep a refund's room from a later successor if the limit had no wallet, but not if it had one. ([story](reference.md#measured))
 - In seed 402 of `CallBackTest`, a split and an unsplit workspace left 120 units under different grants. ([story](exact-credit.md))
 - In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))

@@ -61,7 +61,16 @@ An outage that ends at a hold's expiry now lasts 251 ms longer, since promises.m
 ## Measured
 
 At 6a9e7859, 72 of 3,000 histories of the full mix differed. CI now runs 300 of that mix with nothing left out, and a planted bug in each of the five rules fails them.
-Seed 210620 still differs. There, a replaced soft limit's hold gets its pledge only when the wallet opens, and so takes a refund's room. The README's known issues have the other kinds of difference.
+At 97dd1083, 6 of the 100,000 new histories from seed 2000000 differ.
+
+| Seeds | Difference |
+|---|---|
+| 2022240, 2072994, 2090839 | A hold came right after an outage, before due credit had ended. The list of grants then seems to count its pledge as spent. |
+| 2065452 | An idle subject with an override keeps overage that a soft successor would have repaid. |
+| 2036743 | A limit comes back after its successor has rolled their size over. The ledger has 300 more rollover. This is not traced. |
+| 2046531 | After a call back beside a cut, 30 lie under another grant. This is not traced. |
+
+Of earlier runs, seeds 208797, 213722 and 242356 have no fix, and neither has seed 210620. There, a replaced soft limit's hold gets its pledge only when the wallet opens, and so takes a refund's room. The README's known issues have the other kinds of difference.
 
 ## What it leaves out
 

@@ -521,4 +521,76 @@ class ReferenceStoriesTest {
         take back g1
         """);
   }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aHoldBesideCreditThatIsDueLiesInTheNextSpan() {
+    assertAgrees(
+        """
+        change to plan [tokens 790 for life]
+        SPLIT
+        grant g2 270 expires 00:20
+        wait until 00:20, HOME_AWAY
+        EARLY
+        reserve k9 250 until 00:40
+        record k10 580
+        grant g5 340 expires 01:40
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aSoftSuccessorRepaysAnIdleSubjectByItsOverride() {
+    assertAgrees(
+        """
+        change to plan [users 600/1h each]
+        reserve k2 200 by ann until 00:40
+        override users for ann with 400
+        record k16 300 by ann
+        change to plan [users 1500/1h each soft]
+        change to plan [users 1700/1h each]
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aLimitThatComesBackAgreesOnWhatItsSuccessorRolledOver() {
+    assertAgrees(
+        """
+        change to plan [cap 800/1h rollover 300]
+        change to anchor 00:00
+        change to anchor 23:10
+        wait until 00:10
+        change to plan [cap 1500/1h soft] anchor 00:00
+        replace cap 0/1h
+        record k9 100
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aCallBackBesideACutAgreesOnWhichGrantPays() {
+    assertAgrees(
+        """
+        change to plan [tokens 680/1h]
+        charge k1 220
+        charge k3 140
+        grant g1 360 expires never
+        grant g3 370 expires 01:20
+        record k8 180
+        record k9 590
+        put tokens 1230/1h
+        reserve k10 300 until 01:50
+        report k10 620
+        wait until 01:00
+        charge k11 310
+        put tokens 540/1h
+        record k12 380
+        grant g5 270 expires 01:10
+        reserve k13 230 until 02:50
+        reserve k14 150 until 01:09:55
+        report k10 0 final
+        replace tokens 850/1h
+        """);
+  }
 }
