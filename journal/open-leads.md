@@ -25,12 +25,9 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 - In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))
 - A benchmark beside 630 million keys counted answers that it did not expect, and did not say which. ([story](records-at-size.md))
 - In three upgrades from 0.6.0 under load, the credit of 15 workspaces was off by up to 473 units. That fits the bugs of 0.6.0, but none was traced.
-- Until a split workspace's home announces a change of plan that has waited since 0.6.0, its other ranges may admit work under the former plan.
 - A new anchor just before a period ends may miss what a split workspace spends of the old limit's next period.
-- During an upgrade from 0.6.0, a PUT through a new node still dropped a `rollover` that it left out.
 - A limit for each subject that is replaced and resumed in over 40 periods with no reset may forget idle users' oldest usage.
 - Late reports that meet over a thousand new limits may cost a subject with a full row some of its counters.
-- Until an upgrade from 0.6.0 has ended, a late report may still bill an expired hold that was released.
 
 ### Restores
 
@@ -54,6 +51,7 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 A seed repeats its run only on the build that found it.
 
+- In seed 1321 of `WalletConversionTest`, a holder makes the same claim thousands of times while the test's clock stands still. It may end once time moves on.
 - [Earlier builds](seeds-of-0.6.md#the-hunt-on-the-last-builds) stalled in three more seeds. In 72046911, one of two running nodes would not believe a leap of the clocks, and the other had restarted. In 72049537, a range's voters had an empty disk, an old disk and bit rot, so it seems that nobody could send a snapshot. In 73004307, snapshots queued on a slow link. Seed 72013327 was never replayed.
 - Seeds 66167678, 66176730 and 66177621 were never traced, and in 66166864 a node was ready with no leader or no time. ([story](last-seeds.md))
 - Two seeds with lanes stalled beside a steady delay. ([story](lanes.md))
