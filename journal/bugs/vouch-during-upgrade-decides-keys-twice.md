@@ -13,6 +13,9 @@ The leader's signature follows in an entry of its own, because 0.6.0 would not s
 
 A replica that ran 0.6.0 when the mark was logged has none. It still has the high term that the vouch caused. So once it is upgraded, it makes a mark at the next entry that it applies.
 
+**What that missed.** Another model vouched for a node that still ran 0.6.0, and upgraded it afterwards. Only the vouched replica raises the term, so no mark was made, and 24 of 24 keys were decided again.
+An upgraded node now refuses to carry a vouch to such a node, and says to upgrade it first (`VouchingTest.aNodeThatCannotMarkALossMustBeUpgradedFirst`). A vouch that only nodes of 0.6.0 handle is beyond this release's reach.
+
 **Options that we dropped.** Refusing the vouch until the lost node is removed would add an outage to every harmless vouch. Storing the mark as the end of a restore would also have bound 0.6.0, but backups and the feed read that field too.
 
 **Cost.** A late mark reaches to that replica's upgrade, so the keys that were in flight then can get `too_old` when it leads. A leader that still runs 0.6.0 knows no marks, which no later release can change.

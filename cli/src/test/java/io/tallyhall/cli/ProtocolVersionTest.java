@@ -31,7 +31,7 @@ class ProtocolVersionTest {
   @Test
   void aLaterVersionIsServedInTheNodes(ProcessCluster cluster) throws IOException {
     try (Socket socket = connect(cluster)) {
-      assertThat(exchange(socket, hello(99))).matches(hello(3) + CLUSTER);
+      assertThat(exchange(socket, hello(99))).matches(hello(4) + CLUSTER);
       assertThat(exchange(socket, LOOK_UP)).isNotEmpty();
     }
   }

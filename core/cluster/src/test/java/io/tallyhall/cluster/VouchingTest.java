@@ -348,6 +348,21 @@ class VouchingTest {
     askBothBesideTheirLearner(upgradedButForTheLastOf(3), true);
   }
 
+  @Test
+  void aNodeThatCannotMarkALossMustBeUpgradedFirst() {
+    TestCluster cluster = upgradedButForTheLastOf(3);
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.node("n1").start();
+    cluster.node("n3").start();
+    cluster.run(40_000);
+
+    assertThat(
+            cluster
+                .admin(cluster.node("n1"), new AdminRequest.Vouch("n3"), AdminReply.Failed.class)
+                .message())
+        .contains("nothing changed", "upgrade it first");
+  }
+
   /** The last holds the format back, but answers as this release does. */
   private static TestCluster upgradedButForTheLastOf(int size) {
     TestCluster cluster = new TestCluster().plan(size);

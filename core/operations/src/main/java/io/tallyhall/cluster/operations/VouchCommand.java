@@ -35,6 +35,9 @@ public final class VouchCommand {
 
   private static final int AT_ONCE = 32;
 
+  private static final String LEAVES_NO_MARK =
+      "runs a release that would let lost keys be decided again, so upgrade it first";
+
   private record Target(Member member, Prepared peers) {}
 
   private final AddressBook book;
@@ -75,16 +78,16 @@ public final class VouchCommand {
     }
     if (scope.alone()
         && lanes.stream().flatMap(lane -> lane.peers().voters().stream()).distinct().count() > 1) {
-      for (Target lane : lanes) {
-        for (long range : lane.peers().ranges()) {
-          report.add(
-              lane.member().name(),
-              new VouchService.Result(range, false, VouchService.LACKS_SEVERAL));
-        }
-      }
+      lanes.forEach(lane -> refuse(lane, VouchService.LACKS_SEVERAL, report));
       return List.of();
     }
     return lanes;
+  }
+
+  private static void refuse(Target lane, String why, VouchReport report) {
+    for (long range : lane.peers().ranges()) {
+      report.add(lane.member().name(), new VouchService.Result(range, false, why));
+    }
   }
 
   private static List<Long> runsOf(List<Target> targets) {
@@ -136,7 +139,12 @@ public final class VouchCommand {
 
   private void vouch(Target target, Scope scope, VouchReport report, Runnable done) {
     Prepared peers = target.peers();
-    probe(peers, scope, statement -> deliver(target.member(), peers, statement, report, done));
+    if (peers.marksLosses()) {
+      probe(peers, scope, statement -> deliver(target.member(), peers, statement, report, done));
+    } else {
+      refuse(target, LEAVES_NO_MARK, report);
+      done.run();
+    }
   }
 
   private void probe(Prepared peers, Scope scope, Consumer<Statement> done) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.tallyhall.cluster.identity.OnlyVoters;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.AsyncSteps;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
@@ -36,9 +37,15 @@ public final class VouchService {
    *
    * @param ranges those replicas' ranges; empty from release 0.5.0
    * @param voters the names of their other voters
+   * @param marksLosses false from release 0.6.0
    */
   record Prepared(
-      long run, List<Long> ids, List<Member> members, List<Long> ranges, List<String> voters) {}
+      long run,
+      List<Long> ids,
+      List<Member> members,
+      List<Long> ranges,
+      List<String> voters,
+      boolean marksLosses) {}
 
   record Nodes(List<Long> ids) {}
 
@@ -108,7 +115,8 @@ public final class VouchService {
         ids,
         book.members(ids),
         replicas.stream().map(ReplicaView::group).toList(),
-        replicas.stream().flatMap(this::otherVoters).distinct().map(book::nameOf).toList());
+        replicas.stream().flatMap(this::otherVoters).distinct().map(book::nameOf).toList(),
+        book.self().format() >= ClusterFormat.RELEASE_0_7);
   }
 
   private Nodes heard(Nodes asked) {
