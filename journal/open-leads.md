@@ -12,6 +12,8 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 - After a node has dropped over 65,536 replicas and rebooted, two old disks may revive a range that has ended. ([story](bugs/old-disks-revive-a-forgotten-range.md))
 - A trial's folder may pass for a real one if the trial ran on 0.5.0, or if a merged range has forgotten its signatures. ([story](bugs/trial-folder-after-a-merge.md))
 - In seed 20762 of `be33916d` with `--lanes 0.4`, two nodes that were not its rivals gave one lane of a trial's folder a range, while its other lanes had rivals. No key of the trial was seen to count.
+- An adopted folder that moves again, and meets a node of its former cluster, may be told that it is the older one.
+- A split or merge under 0.6.0 may lose the mark of a `vouch` from during the upgrade.
 - Beside a trial that replaced disks, `status` may advise putting back the wrong disk. ([story](bugs/salvage-takes-trial-that-replaced-disks.md))
 - A pair that goes back to 0.5.0 and grows there has no guard against its old disks. ([story](single-or-replicated.md))
 - After a reboot, `init --existing` may accept an old folder whose seeds name only one peer.

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GateTest {
   private static final Amounts ONE = Amounts.of("requests", 1);
@@ -283,6 +284,15 @@ class GateTest {
   void theNextRunBillsARecordThatAKillMetUnderWay() throws IOException {
     Decide record = ask(Kind.RECORD, "acme", null);
     killAfterAFlush();
+
+    assertThat(answerAll()).containsExactly(record.key());
+  }
+
+  @Test
+  @ExpectedToFail("calls are written down only every 50 ms")
+  void theNextRunBillsARecordThatCameJustBeforeAKill() throws IOException {
+    Decide record = ask(Kind.RECORD, "acme", null);
+    startNode(HEAP_FOR_THREE);
 
     assertThat(answerAll()).containsExactly(record.key());
   }
