@@ -41,4 +41,6 @@ Seeds 2000 to 2199 were fresh. The restore named 137 workspaces, and these nine 
 The versions came from a [denied first call](bugs/restore-lacks-what-no-log-has.md), and the empty rows from a first hold that the test had left out of its log. So did seeds 15 and 39.
 The `limit`, the alert and the named workspace were faults of [a replaced period](bugs/restore-lowers-replaced-limit.md), [an alert's id](bugs/restore-repeats-threshold-after-denial.md) and [a pending change](bugs/restore-misreads-calls-near-readings.md). Seeds 2090 and 2143 no longer failed when we came to trace them.
 
+Of 5,000 workspaces on seeds 4000 to 4199, the restore named 87, and three failed. Two are fixed. `w4059-2` still lacks an empty row, because its PUT raced the end of that period.
+
 Seeds from 100,000 have busy customers, with overlapping holds, more credit and twice the steps. They found much more for each workspace. The restore names about one in eight of them, mostly because no line has a hold's end or size.

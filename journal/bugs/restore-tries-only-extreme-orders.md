@@ -8,6 +8,8 @@
 
 **Fix.** `MixedGuesses` takes up to 96 more steps, each with an end and a size for every hold, and stays near those that fit the logs. Another guess keeps a hold that only a reading shows. If no guess fits and there is credit, all periods since the backup are named.
 
+**Two later fixes.** Work that may be overage waited for the next event, even past an older period's overrun that shared its size (seed 4135). And a cut that opened a wallet seemed to show an unlogged hold (seed 4168).
+
 **Still open.** This is a sample of the orders, and a workspace with thousands of logged calls gets few steps or none. Naming every period in which a hold met credit would be sound, but would refuse most restores of such customers. An exact replay needs each hold's size and end in the logs, and so new fields in the API and the clients.
 
 **Cost.** With 256 steps, `RestoreDifferentialTest` took 251 s, where another run before it took 116 s, both on a crowded machine. Hence the lower bound on steps.

@@ -42,7 +42,8 @@ class RestoredCustomersTest {
   static IntStream seeds() {
     return RandomRestores.seeds(
         IntStream.of(
-            15, 25, 26, 28, 39, 45, 53, 1_019, 1_175, 2_017, 2_066, 2_087, 3_068, 3_070, BUSY));
+            15, 25, 26, 28, 39, 45, 53, 1_019, 1_175, 2_017, 2_066, 2_087, 3_068, 3_070, 4_135,
+            4_168, BUSY));
   }
 
   @AfterAll

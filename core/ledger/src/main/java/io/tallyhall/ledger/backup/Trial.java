@@ -154,6 +154,8 @@ final class Trial {
     check(event, reading, before.held(), unlogged < room);
     boolean isShown =
         hold != null
+            && (!stopsAtItsHolds
+                || reading.limit() > ledger.account().limitSet().limit(counted.limit).size())
             && (ledger.hasWallet(counted.limit)
                 || ledger.account().peek(counted.limit, timeMs).pool().owed() > 0);
     if (isShown) {

@@ -70,7 +70,12 @@ final class TrialCalls {
   /** Ends the holds and applies the due events that come before that turn. */
   void advanceTo(Turn turn) {
     while (!byEnd.isEmpty() && !turn.isBefore(byEnd.getFirst().call.end())) {
-      passTo(byEnd.getFirst().call.end().timeMs());
+      Call ending = byEnd.getFirst().call;
+      passTo(ending.end().timeMs());
+      if (ending.spare() < 0 && !ledger.admits(ending.budget().limit, ending.work().timeMs())) {
+        // Its overrun competes with the work of a later period.
+        admitWaiting();
+      }
       if (!byEnd.isEmpty() && !turn.isBefore(byEnd.getFirst().call.end())) {
         end(byEnd.getFirst());
       }
