@@ -1,21 +1,13 @@
 """Runs the cases that show open bugs, on real processes. Each is expected to fail.
 
 A case exits 1 while its bug is there, 0 if it did not show, and 2 if it could not be set up.
-Files with no hyphen in their name are common code.
 """
 
 import argparse
-import os
 import re
-import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
-CASES = Path(__file__).resolve().parent / "cases"
-FIRST_PORT, PORTS_EACH, CORES_EACH = 26_000, 60, 4
-LONGEST_SECONDS = 1_200
+from case_runner import CASES, ROOT, Run, names_in, run_all
 
 # The rest take up to 15 minutes each, or need a quiet machine.
 QUICK = ["old-folders-of-moved-cluster"]
@@ -32,15 +24,7 @@ def listed_in_the_readme() -> set[str]:
     return set(re.findall(r"known-issues/cases/([\w-]+)\.py", page))
 
 
-def fails_as_expected(index: int, name: str) -> bool:
-    port = int(os.environ.get("PORT", FIRST_PORT)) + PORTS_EACH * index
-    run = subprocess.run(
-        ["timeout", str(LONGEST_SECONDS), sys.executable, "-B", CASES / f"{name}.py"],
-        cwd=ROOT,
-        env=os.environ | {"PORT": str(port)},
-        capture_output=True,
-        text=True,
-    )
+def fails_as_expected(name: str, run: Run) -> bool:
     # An exception also exits 1.
     crashed = "Traceback (most recent call last)" in run.stderr
     if run.returncode == 1 and not crashed:
@@ -60,16 +44,12 @@ def main() -> int:
     parser.add_argument("--all", action="store_true", help="run every case")
     arguments = parser.parse_args()
 
-    cases = {path.stem for path in CASES.glob("*-*.py")}
+    cases = names_in(CASES)
     if unmatched := cases ^ listed_in_the_readme():
         print("The README's known issues and the cases differ in:", *sorted(unmatched))
         return 1
     names = sorted(cases) if arguments.all else arguments.names or QUICK
-    if unknown := set(names) - cases:
-        parser.error(f"no case is named {', '.join(sorted(unknown))}")
-    subprocess.run([ROOT / "tallyhall", "--version"], check=True)
-    with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // CORES_EACH)) as pool:
-        return 0 if all(list(pool.map(fails_as_expected, range(len(names)), names))) else 1
+    return run_all(CASES, names, fails_as_expected)
 
 
 if __name__ == "__main__":

@@ -1,21 +1,12 @@
 """A single node of 0.6.0 in slot 0, and its upgrade."""
 
-import fcntl
 import subprocess
-from pathlib import Path
 
 from harness import require
 from operator_kit import process, start, url, wait
+from release_kit import launcher_of
 
-OLD = Path(".tallyhall/known-issues/0.6.0/tallyhall").absolute()
-OLD.parent.mkdir(parents=True, exist_ok=True)
-with open(OLD.parent / "lock", "w") as lock:
-    fcntl.flock(lock, fcntl.LOCK_EX)
-    if not OLD.exists():
-        sources = subprocess.run(["git", "archive", "b28e5efa"], capture_output=True)
-        require(sources.returncode == 0, "there is no history to build 0.6.0 from")
-        subprocess.run(["tar", "-xf", "-", "-C", OLD.parent], input=sources.stdout, check=True)
-    require(subprocess.run([OLD, "--version"]).returncode == 0, "0.6.0 was not built")
+OLD = launcher_of("0.6.0", "b28e5efa")
 
 
 def old_command(*words):
