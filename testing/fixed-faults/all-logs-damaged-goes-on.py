@@ -1,7 +1,5 @@
-"""Power fails on all three nodes while each writes its next log frame. That frame begins in the
-middle of a 4 KiB sector, whose start holds acknowledged frames, and the sector is left unreadable
-as data (zeros). Right: every acknowledged charge is still there, or at least the cluster does not
-decide those keys again.
+"""Power fails on all three nodes, and leaves zeros in the last sector of each log that has frames.
+Every acknowledged charge must still be there, or else the cluster must not decide those keys again.
 
 The script kills the nodes and zeroes that one sector. CASE=files deletes the `log-*` files instead,
 as a careless log clean-up would. CONTROL=1 tears only the bytes after the last acknowledged frame.
@@ -9,7 +7,6 @@ as a careless log clean-up would. CONTROL=1 tears only the bytes after the last 
 
 import os
 import time
-from contextlib import suppress
 
 from harness import (
     UNSETTLED,
@@ -34,18 +31,17 @@ put("w", 10**6)
 
 def log_end(i):
     """The newest segment that has frames, and where they end."""
-    used = []
-    for path in sorted(nodes.data(i).glob("log-*")):
-        with suppress(FileNotFoundError):  # A running node drops segments.
-            used.append((path, len(path.read_bytes().rstrip(b"\0"))))
+    used = [
+        (path, len(path.read_bytes().rstrip(b"\0"))) for path in sorted(nodes.data(i).glob("log-*"))
+    ]
     return [each for each in used if each[1]][-1]
 
 
 first = {}
-while len(first) < 300 or min(log_end(i)[1] % SECTOR for i in range(3)) < 800:
+while len(first) < 300:
     key = f"k{len(first)}"
     first[key] = charge("w", key)
-    require(first[key]["status"] == "allowed" and len(first) < 2000, f"{key} got {first[key]}")
+    require(first[key]["status"] == "allowed", f"{key} got {first[key]}")
 time.sleep(1)
 before = usage("w")["used"]
 for i in range(3):

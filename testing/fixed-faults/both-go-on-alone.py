@@ -1,7 +1,7 @@
-"""A cluster is down to two nodes, since its third died and was removed. A partition separates the
-two. Through each, the operator runs every vouch that `status` advises for the loss of the other. No
-range should fork; and once the partition heals, the fork must at least be noticed, with no
-acknowledged charge silently gone. CONTROL=1: only node0's commands are run.
+"""Ranges have two voters, since the node that was replacing their third died just before it could
+vote. A partition separates the two. Through each, the operator runs every vouch that `status`
+advises for the loss of the other, and removes it. No range may fork, and no acknowledged charge may
+be gone once the partition heals. CONTROL=1: the commands stop once one side has gone on.
 """
 
 import time
@@ -21,30 +21,52 @@ from fleet import (
 )
 from harness import at_once, eventually, is_healthy, require, verdict
 
-fleet = Fleet()
-fleet.found(range(3))
-limits(size=1000)
-fleet.kill(2)
-removed = eventually(
-    lambda: call("POST", "/v1/admin/remove", {"node": "node2"})["status"] == "ok", 40
-)
-require(removed, "node2 was not removed")
+
+class OneLink(Fleet):
+    def apart(self, source, to):
+        """Only the link between the slots that cut() names fails."""
+        return {source, to} == self.side
 
 
-def pairs():
+def pairs(learners=()):
     return [
-        r for r in ranges() if sorted(r["replicas"]) == ["node0", "node1"] and not r["learners"]
+        r
+        for r in ranges()
+        if sorted(r["replicas"]) == ["node0", "node1"] and r["learners"] == list(learners)
     ]
 
 
-eventually(lambda: len(pairs()) >= 8, 45)
+def order(path, body, node=0):
+    done = eventually(lambda: call("POST", path, body, node)["status"] == "ok", 40)
+    require(done, f"{path} was refused for {body}")
+
+
+fleet = OneLink(proxied=True)
+fleet.found(range(3))
+limits(size=1000)
+fleet.kill(2)
+order("/v1/admin/remove", {"node": "node2"})
+# A learner that cannot hear from every voter is not promoted.
+fleet.cut(3, 1 if status()["directory_leader"] == "node0" else 0)
+fleet.start(3, seeds=[0, 1])
+eventually(lambda: len(pairs(["node3"])) >= 8, 45)
+fleet.kill(3)
+order("/v1/admin/remove", {"node": "node3"})
+require(eventually(pairs, 45), f"no range has two voters: {ranges()}")
 say("ranges with two voters:", len(pairs()), "of", len(ranges()))
 fleet.isolate(1)
 time.sleep(5)
-for i in (0,) if CONTROL else (0, 1):
+answers = {}
+for i in (0, 1):
+    if CONTROL and answers:
+        break
     say(f"status through node{i}:", dict(waits(i)))
-    say("vouch:", follow_status(i, [f"node{1 - i}"], 6))
-sides = at_once(lambda i: charge_all("job", i, 5, 600), (0, 1), 2)
+    answers |= follow_status(i, [f"node{1 - i}"], 6)
+    say("vouch:", answers)
+    say("remove:", call("POST", "/v1/admin/remove", {"node": f"node{1 - i}"}, i)["status"])
+require(any(answer.startswith("ok") for answer in answers), "neither went on alone")
+sides = at_once(lambda i: charge_all("job", i, 30, 600), (0, 1), 2)
+require(any(sides), f"no range decides after the vouch: {status(0)} {status(1)}")
 twice = len(sides[0].keys() & sides[1].keys())
 own = at_once(lambda i: charge_all(f"own{i}", i, 3, 100), (0, 1), 2)
 fleet.isolate(1, "none")

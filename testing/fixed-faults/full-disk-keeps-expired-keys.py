@@ -1,14 +1,14 @@
 """A node whose disk filled with its own key records must go on once those keys have expired.
 
-One node of three has a small disk, with nothing else on it. Charges fill it, and then the clocks
-move on by 30 hours. After the ten minutes that a new time must last, that node must have deleted
-the records, as the others do, and the cluster must survive the loss of another node. This takes 14
-minutes.
+One node of three has a small disk, with nothing else on it. Charges fill it, and then 30 hours pass
+twice, by leaps of all clocks. That node must then have deleted the records, as the others do, and
+the cluster must survive the loss of another node.
 """
 
 import atexit
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -23,21 +23,19 @@ if "OWN_MOUNTS" not in os.environ:
 from harness import (
     LAUNCHER,
     URL,
-    Nodes,
     charge,
     end,
     eventually,
     is_healthy,
     put,
     require,
-    settle,
     spawn,
     verdict,
 )
 
-nodes = Nodes(
-    3, ("--testing", "--warm-up-seconds=0", "--lanes=1", "--max-clock-jump-hours=100"), "-Xmx600m"
-)
+from clocks_kit import ClockedNodes
+
+nodes = ClockedNodes(3, ("--lanes=1", "--max-clock-jump-hours=100"), java_options="-Xmx600m")
 small = nodes.data(2)
 small.mkdir()
 require(
@@ -76,11 +74,16 @@ print(
     f"the small disk has {record_megabytes(2)} MB of records and {shutil.disk_usage(small).free} bytes free"
 )
 
-for i in range(3):
-    require(
-        settle("POST", "/v1/testing/skew", {"ms": 30 * 3_600_000}, i)["status"] == "ok",
-        "a clock was not set",
-    )
+# The last keys may reach a file only after the first leap, and a file ages from its making.
+for _ in range(2):
+    for process in nodes.process.values():
+        process.send_signal(signal.SIGSTOP)
+    time.sleep(0.2)
+    for i in range(3):
+        nodes.leap(i, 30 * 3600)
+    for process in nodes.process.values():
+        process.send_signal(signal.SIGCONT)
+    time.sleep(45)
 require(
     eventually(lambda: time.sleep(2) or record_megabytes(0) + record_megabytes(1) < 5, 720),
     "no key expired",

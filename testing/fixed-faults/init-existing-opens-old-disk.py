@@ -1,8 +1,7 @@
 """A node of 0.5.0 runs alone and its folder is copied. The cluster grows to three, is upgraded, and
 decides 24 keys. Then that node starts on the copy while its peers are frozen, and the operator runs
-the `init --existing` that `status` advises. One old disk breaks no promise (docs/promises.md), and
-both the node's seeds and its boot note show that this is no newest disk of a lone node. No key may
-be decided again, and no confirmed charge may be gone.
+`init --existing`. Both the node's seeds and its boot note show that this is no newest disk of a
+lone node. No key may be decided again, and no confirmed charge may be gone.
 
 With REBOOT=1 only the seeds show it. With CONTROL=1 the operator only waits.
 """
@@ -48,7 +47,7 @@ nodes.start(0)
 nodes.wait_live(0)
 time.sleep(6)
 say(*nodes.log(0, "old copy"), dict(waits(0)))
-if not CONTROL and any("init --existing" in wait for wait in waits(0)):
+if not CONTROL:
     done = tallyhall("init", "--existing", "--url", URL)
     say("init --existing:", done.returncode, (done.stdout + done.stderr).strip())
 twice = sum(decided_at != confirmed[key] for key, decided_at in charge_all("k", seconds=10).items())

@@ -63,7 +63,8 @@ static int is(int fd, const char *part) {
 static int on(const char *thread) { char name[17]; prctl(PR_GET_NAME, name); return !strncmp(name, thread, strlen(thread)); }
 #define NEXT(name) ((__typeof__(&name)) dlsym(RTLD_NEXT, #name))
 ssize_t pread64(int fd, void *b, size_t n, off_t at) {
-  if (plan->fail_read && n >= plan->least_bytes && is(fd, "/records-")) { plan->fail_read = 0; errno = EIO; return -1; }
+  /* Zeros, since a read that only fails is tried again and begins no repair. */
+  if (plan->fail_read && n >= plan->least_bytes && is(fd, "/records-")) { plan->fail_read = 0; memset(b, 0, n); return n; }
   if (plan->slow_read && on("export")) for (plan->reads_waiting = 1; plan->slow_read;) usleep(1000);
   return NEXT(pread64)(fd, b, n, at);
 }

@@ -7,63 +7,23 @@ minutes expires. Needs a C compiler. CONTROL=1 gives that node a right clock.
 import itertools
 import os
 import shutil
-import struct
-import subprocess
 import threading
 import time
 
 from harness import (
-    SCRATCH,
-    Nodes,
     at_once,
     call,
     charge,
     end,
     eventually,
     instant,
-    program,
     put,
     require,
     settle,
     verdict,
 )
 
-LAG, LIBRARY = SCRATCH / "ahead", SCRATCH / "ahead.so"
-WRONG_CLOCKS = """
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <pthread.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <time.h>
-static volatile long *ahead; /* Seconds: the monotonic clock's, and the time of day's. */
-static int (*read_clock)(clockid_t, struct timespec *);
-static int (*wait_until)(pthread_cond_t *, pthread_mutex_t *, const struct timespec *);
-static void begin(void) {
-  read_clock = dlsym(RTLD_NEXT, "clock_gettime");
-  wait_until = dlsym(RTLD_NEXT, "pthread_cond_timedwait");
-  ahead = mmap(0, 16, PROT_READ, MAP_SHARED, open(getenv("AHEAD"), O_RDONLY), 0);
-}
-int clock_gettime(clockid_t clock, struct timespec *now) {
-  if (!ahead) begin();
-  int result = read_clock(clock, now);
-  now->tv_sec += clock == CLOCK_MONOTONIC ? ahead[0] : clock == CLOCK_REALTIME ? ahead[1] : 0;
-  return result;
-}
-int pthread_cond_timedwait(pthread_cond_t *condition, pthread_mutex_t *mutex, const struct timespec *until) {
-  if (!ahead) begin();
-  struct timespec real = *until;
-  real.tv_sec -= ahead[real.tv_sec > 1000000000];
-  return wait_until(condition, mutex, &real);
-}
-"""
-compiler = [program("cc", "a C compiler"), "-shared", "-fPIC", "-o", LIBRARY, "-xc", "-", "-ldl"]
-require(
-    subprocess.run(compiler, input=WRONG_CLOCKS, text=True).returncode == 0,
-    "the library did not compile",
-)
-LAG.write_bytes(struct.pack("qq", 0, 0 if os.environ.get("CONTROL") else 7200))
+from clocks_kit import ClockedNodes
 
 
 def caller(me):
@@ -77,7 +37,7 @@ def caller(me):
         time.sleep(0.05)
 
 
-nodes = Nodes(3, flags=()).start_all()
+nodes = ClockedNodes().start_all()
 end(nodes.process[2])
 removed = eventually(
     lambda: call("POST", "/v1/admin/remove", {"node": "node2"})["status"] == "ok", 40
@@ -92,7 +52,8 @@ for workspace in workspaces:
 for me in range(2):
     threading.Thread(target=caller, args=(me,), daemon=True).start()
 time.sleep(5)
-nodes.start(2, LD_PRELOAD=str(LIBRARY), AHEAD=str(LAG))
+nodes.set_time_of_day(2, 0 if os.environ.get("CONTROL") else 7200)
+nodes.start(2)
 nodes.wait_ready()
 time.sleep(20)
 print(
