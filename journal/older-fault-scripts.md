@@ -10,7 +10,7 @@ Each result is from one run on `155b9780`, on three cores of a very busy machine
 | Script | Change | Result |
 |---|---|---|
 | `all-logs-damaged-goes-on` | One lane. Frames are padded now, so it zeroes the last frame's sector without waiting for one that ends amid a sector | The cluster waits, and decides nothing again |
-| `both-go-on-alone` | The pairs come from a repair whose learner dies, since a pair no longer grows. A vouch must be accepted, and one side must decide within 30 s | BOTH |
+| `both-go-on-alone` | The pairs come from a repair whose learner dies, since a pair no longer grows. A vouch must be accepted, and on one side only | One side went on, and no key was decided twice. That side [decides nothing](#a-lead) |
 | `calls-forwarded-to-other-cluster` | `restore --single` into an empty node | 480 of 480 charges kept, and no key decided twice |
 | `java-client-follows-address-to-other-cluster` | The same | 240 of 240 kept, and 24 of 24 replayed |
 | `copies-while-originals-stopped` | The copies are adopted | No original is ready, and no key is decided twice |
@@ -21,9 +21,9 @@ Each result is from one run on `155b9780`, on three cores of a very busy machine
 | `third-node-believes-its-wrong-clock` | The node with the wrong clock replaces a removed third node. `FROM=1` is gone | No stamp is ahead, and no hold expired |
 | `removed-node-keeps-its-votes` | A ticket | Rebuilt |
 | `records-missing` | One lane | 0 of 1,000 charged again |
-| `repair-forgets-second-loss` | One lane. The bad reads give zeros, and the fetch's sync is held on the `export` thread, which now makes it | REPAIR |
+| `repair-forgets-second-loss` | One lane. The bad reads give zeros, and the fetch's sync is held on the `export` thread, which now makes it | **No verdict:** no merge met the second fault |
 | `replica-never-rebuilt` | 70,000 holds with long keys make the large state. Its 70,000 grants had not ended after 1,000 s, which was not traced | Ready after 21 s |
-| `full-disk-keeps-expired-keys` | One lane. Both clocks leap by 30 hours, twice, since a file ages only by the monotonic one | FULL |
+| `full-disk-keeps-expired-keys` | One lane. Both clocks leap by 30 hours, twice, since a file ages only by the monotonic one | None kept, and the charge is allowed. The disk kept 75 MB free, so a wholly full one was not tried |
 | `disk-full-other-language` | Its own variable no longer begins with `TALLYHALL_` | No node stopped |
 | `node-file-sync-failure-ignored` | A ticket | Exit code 70 |
 | `gate-drops-records-for-want-of-room` | Each record has an amount | 6,000 of 6,000 billed |
@@ -36,9 +36,9 @@ Each result is from one run on `155b9780`, on three cores of a very busy machine
 | `old-rate-limit-blocks-all-invoices` | `--period month`, and dates in the next year | 2 of 2 exported |
 | `restore-bills-overage-after-plan-change` | `--accept-guesses`, since `--limits` has no times | No overage, and the plan stays spent |
 | `restore-sends-alert-under-new-id` | `--with-webhook` | One id for each alert |
-| `new-ip-behind-name` | `init` | NEWIP |
+| `new-ip-behind-name` | `init` | **17.7 s, over its 15 s,** beside five other cases. Then 8.4 s with fewer beside it |
 | `slow-dns-stalls-node` | `init` | The longest wait is 0.3 s |
-| `slow-leader-never-hands-over` | It no longer crashes in a printout if no charge ended before the handover | SLOW |
+| `slow-leader-never-hands-over` | It slows the node that leads, which must know that it is slow | **No verdict** yet |
 | `partial-tls-records-fill-heap` | It waits for readiness instead of a line in the log | The node goes on |
 | `peer-link-reset-after-handshake` | The same | 0 of 5 reset |
 | `settings-silent-misreads` | `init --single` | 0 of 3 misread |
@@ -61,3 +61,8 @@ Each result is from one run on `155b9780`, on three cores of a very busy machine
 - Removing a dead third node leaves it a voter, so the first draft of `both-go-on-alone` had no pair. In the second the directory was no pair, so no vouch was advised. Both exited 0, and the copy now refuses such a run.
 - Without `adopt`, the copies of `copies-while-originals-stopped` never decide, so only the originals did.
 - With reads that fail by EIO, `repair-forgets-second-loss` failed its set-up twice.
+- When `slow-leader-never-hands-over` moved the leadership first, that node lost it again before it knew that it was slow, in two runs of two.
+
+## A lead
+
+In `both-go-on-alone`, the vouch is accepted for the directory and three ranges. For the 30 s that were watched, those ranges then waited for an agreed time, since no other node's clock could be heard. They did not decide after the other node's removal either. No answer was wrong.

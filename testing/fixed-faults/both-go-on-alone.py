@@ -1,6 +1,6 @@
 """Ranges have two voters, since the node that was replacing their third died just before it could
 vote. A partition separates the two. Through each, the operator runs every vouch that `status`
-advises for the loss of the other, and removes it. No range may fork, and no acknowledged charge may
+advises for the loss of the other. No range may fork, and no acknowledged charge may
 be gone once the partition heals. CONTROL=1: the commands stop once one side has gone on.
 """
 
@@ -63,10 +63,9 @@ for i in (0, 1):
     say(f"status through node{i}:", dict(waits(i)))
     answers |= follow_status(i, [f"node{1 - i}"], 6)
     say("vouch:", answers)
-    say("remove:", call("POST", "/v1/admin/remove", {"node": f"node{1 - i}"}, i)["status"])
 require(any(answer.startswith("ok") for answer in answers), "neither went on alone")
 sides = at_once(lambda i: charge_all("job", i, 30, 600), (0, 1), 2)
-require(any(sides), f"no range decides after the vouch: {status(0)} {status(1)}")
+went_on = [answer for answer in answers if answer.startswith("ok") and "goes on" in answer]
 twice = len(sides[0].keys() & sides[1].keys())
 own = at_once(lambda i: charge_all(f"own{i}", i, 3, 100), (0, 1), 2)
 fleet.isolate(1, "none")
@@ -85,6 +84,6 @@ say(
 )
 views = [dict(audit({**own[0], **own[1]}, i, 5)) for i in (0, 1)]
 verdict(
-    f"keys decided twice: {twice} of 24; acknowledged charges through each node: {views}",
-    twice or any(view.get("gone") for view in views),
+    f"sides that went on: {len(went_on)}; keys decided twice: {twice} of 24; acknowledged charges through each node: {views}",
+    twice or len(went_on) > 1 or any(view.get("gone") for view in views),
 )

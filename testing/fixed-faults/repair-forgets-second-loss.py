@@ -64,7 +64,7 @@ static int on(const char *thread) { char name[17]; prctl(PR_GET_NAME, name); ret
 #define NEXT(name) ((__typeof__(&name)) dlsym(RTLD_NEXT, #name))
 ssize_t pread64(int fd, void *b, size_t n, off_t at) {
   /* Zeros, since a read that only fails is tried again and begins no repair. */
-  if (plan->fail_read && n >= plan->least_bytes && is(fd, "/records-")) { plan->fail_read = 0; memset(b, 0, n); return n; }
+  if (plan->fail_read && n >= plan->least_bytes && (!plan->slow_merge || on("merge")) && is(fd, "/records-")) { plan->fail_read = 0; memset(b, 0, n); return n; }
   if (plan->slow_read && on("export")) for (plan->reads_waiting = 1; plan->slow_read;) usleep(1000);
   return NEXT(pread64)(fd, b, n, at);
 }
@@ -151,7 +151,8 @@ require(eventually(lambda: any(plan["reads_waiting"] for plan in senders), 10), 
 bad.set(least_bytes=20_000, fail_read=1, slow_merge=1)
 first.update(charge_all([f"new{n}" for n in range(4100)], 0))
 require(
-    eventually(lambda: bad["merge_waiting"], 3) and not bad["fail_read"], "no merge met the fault"
+    eventually(lambda: bad["merge_waiting"], 15) and not bad["fail_read"],
+    f"no merge met the fault: { {name: bad[name] for name in FIELDS} } {nodes.log(2)[-5:]}",
 )
 time.sleep(0.3)
 bad.set(slow_flush=1)

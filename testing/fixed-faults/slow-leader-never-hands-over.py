@@ -36,10 +36,11 @@ def leader():
     return settle("GET", "/v1/admin/ranges?workspace=w", node=2)["ranges"][0]["leader"]
 
 
-def seconds_to_hand_over(i, delay_ms):
-    nodes.lead(i, "w")
-    time.sleep(1)
-    require(leader() == f"node{i}", "balancing moved the leadership")
+def seconds_to_hand_over(delay_ms):
+    """It slows the node that leads, since balancing could undo a move to another."""
+    require(eventually(leader, 10), "nobody leads")
+    i = int(leader().removeprefix("node"))
+    logged = len(nodes.log(i))
     require(
         call("POST", "/v1/testing/slow", {"delay_ms": delay_ms, "for_ms": 40_000}, i)["status"]
         == "ok",
@@ -49,19 +50,20 @@ def seconds_to_hand_over(i, delay_ms):
     waits.clear()
     eventually(lambda: leader() not in (f"node{i}", None), PATIENCE)
     took = time.time() - began
-    noticed = any("Handing over leadership" in line for line in nodes.log(i))
+    noticed = any("Handing over leadership" in line for line in nodes.log(i)[logged:])
     print(
         f"{delay_ms} ms: led for {took:.1f} s, median wait {statistics.median(waits or [float('nan')]) * 1000:.0f} ms, knew it was slow: {noticed}"
     )
     call("POST", "/v1/testing/slow", {"delay_ms": 0, "for_ms": 1}, i)
+    require(noticed or took >= 10, "balancing moved the leadership")
     return took
 
 
 threading.Thread(target=load, daemon=True).start()
 time.sleep(10)
-require(seconds_to_hand_over(0, 100) < 10, "the control did not hand over")
+require(seconds_to_hand_over(100) < 10, "the control did not hand over")
 time.sleep(10)
-took = seconds_to_hand_over(1, DELAY_MS)
+took = seconds_to_hand_over(DELAY_MS)
 verdict(
     f"with {DELAY_MS} ms of delay the slow node led for {'over ' * (took >= PATIENCE)}{took:.0f} s",
     took >= 10,
