@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
@@ -225,6 +226,29 @@ class AgreedTimeTest {
     cluster.await(
         "all is repaired", 60_000, () -> !right.cluster.replicas().peers().contains(dead));
     assertTrueTimeFor(5_000);
+  }
+
+  @Test
+  void aMoveToAWrongClockDoesNotKeepADeadVoterFromBeingReplaced() {
+    fiveThatHaveDecided();
+    AdminReply.RangeInfo range = cluster.ranges(null).getFirst();
+    List<String> followers =
+        range.replicas().stream().filter(name -> !name.equals(range.leader())).toList();
+    TestNode taker =
+        cluster.nodes.stream()
+            .filter(node -> !range.replicas().contains(node.name))
+            .findFirst()
+            .orElseThrow();
+    TestNode leader = cluster.node(requireNonNull(range.leader()));
+    taker.skewMillis = TWO_DAYS;
+    cluster.run(2_000);
+    long dead = cluster.node(followers.getFirst()).id();
+    cluster.node(followers.getFirst()).kill();
+
+    cluster.ask(leader, new AdminRequest.Move(range.id(), followers.getLast(), taker.name, 0));
+
+    assertTrueTimeFor(90_000);
+    assertThat(leader.cluster.replicas().peers()).doesNotContain(dead);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tombstones have a bound, and a group whose tombstones are gone stays dead. */
 class ForgottenGroupsTest {
@@ -98,6 +99,33 @@ class ForgottenGroupsTest {
     cluster.add(10, 20);
 
     cluster.assertComplete(a);
+  }
+
+  @Test
+  void anOldDiskDropsARangeThatHasEnded() throws IOException {
+    assertAnOldDiskDropsAnEndedRangeAfter(0);
+  }
+
+  @Test
+  @ExpectedToFail("its peers have forgotten the range, so nobody says that it has ended")
+  void anOldDiskDropsARangeThatItsPeersHaveForgotten() throws IOException {
+    assertAnOldDiskDropsAnEndedRangeAfter(4);
+  }
+
+  private void assertAnOldDiskDropsAnEndedRangeAfter(int merges) throws IOException {
+    long ended = cluster.split(RANGE, 10_000);
+    cluster.run(2_000);
+    Map<String, byte[]> old = c.backUp();
+    List.of(RANGE, ended).forEach(group -> cluster.move(group, c, cluster.node(4)));
+    merge(RANGE, ended);
+    splitAndMerge(RANGE, merges);
+
+    c.kill();
+    c.restore(old);
+    c.start();
+    cluster.run(60_000);
+
+    assertThat(c.host().view(ended)).isNull();
   }
 
   private void assertNoFounderLeads(long group) {

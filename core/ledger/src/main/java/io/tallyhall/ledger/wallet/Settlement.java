@@ -16,12 +16,22 @@ record Settlement(Books books) {
     settleAll(tabs);
     for (Tab tab : tabs) {
       tab.dropEmptySpans();
-      boolean waits = tab.holds() > 0 || (tab.awaitedHolds > 0 && tab.mayCallBack());
+      boolean waits = tab.holds() > 0 || (tab.awaitedHolds > 0 && mayYetBePaid(tab));
       if (!waits) {
         tab.awaitedHolds = 0;
         tab.stage = tab.isRunning() ? tab.stage : Tab.Stage.FINAL;
       }
     }
+  }
+
+  /** What its holds gave back to a size that is cut below its usage has only paid for that cut. */
+  private boolean mayYetBePaid(Tab tab) {
+    boolean isCutForGood =
+        tab.size.left < 0
+            && books.tabs.stream()
+                .noneMatch(it -> it.size.equals(tab.size) && (it.isRunning() || it.holds() > 0));
+    return tab.mayCallBack()
+        && (!isCutForGood || tab.reach.hasAny(it -> it.isLive() && !it.isSize()));
   }
 
   private void settleAll(List<Tab> tabs) {

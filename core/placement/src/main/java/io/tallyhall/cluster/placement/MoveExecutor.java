@@ -134,7 +134,10 @@ public final class MoveExecutor {
     } else if (site.wouldTipClocks(view, move.from(), move.to())) {
       return Move.State.ABANDONED;
     } else if (isLearner && site.mightTipClocks(view, move.from(), move.to())) {
-      return Move.State.UNDER_WAY;
+      // A dead voter's clock will never be heard, and its repair waits for this move to end.
+      return view.voters().stream().anyMatch(it -> it != move.from() && failureDetector.isDead(it))
+          ? Move.State.ABANDONED
+          : Move.State.UNDER_WAY;
     }
     if (!isLearner) {
       if (move.from() == Peers.NOBODY ? view.voters().size() >= policy.configured() : spareVoter) {

@@ -156,14 +156,25 @@ final class Period {
     pay(Span::debt);
   }
 
-  void turnFinalUnlessWaiting(Set<Job> openHolds) {
+  void turnFinalUnlessWaiting(Set<Job> openHolds, List<Period> all) {
     if (!isCurrent() && spans.stream().allMatch(span -> span.holds.isEmpty())) {
       if (awaited == null) {
         awaited = new HashSet<>(openHolds);
       }
       awaited.retainAll(openHolds);
+      boolean sizeMayPay =
+          size.free >= 0
+              || all.stream()
+                  .filter(it -> it.size.equals(size))
+                  .anyMatch(
+                      it ->
+                          !it.hasEnded
+                              || it.spans.stream().anyMatch(span -> !span.holds.isEmpty()));
       boolean mayCallBack =
-          total(Span::overage) > 0 && sources().stream().anyMatch(source -> noted(source) > 0);
+          total(Span::overage) > 0
+              && sources().stream()
+                  .filter(source -> sizeMayPay || !source.equals(size))
+                  .anyMatch(source -> noted(source) > 0);
       isFinal = hasEnded && (awaited.isEmpty() || !mayCallBack);
     }
   }

@@ -146,7 +146,7 @@ final class Purse {
     } while (!standing(unsettled).equals(before));
     Set<Job> openHolds = new HashSet<>();
     unsettled.forEach(it -> it.spans.forEach(span -> openHolds.addAll(span.holds.keySet())));
-    unsettled.forEach(period -> period.turnFinalUnlessWaiting(openHolds));
+    unsettled.forEach(period -> period.turnFinalUnlessWaiting(openHolds, unsettled));
   }
 
   void read(String name, Figures figures) {
