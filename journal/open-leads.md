@@ -51,8 +51,15 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 ## Stalls
 
-A seed repeats its run only on the build that found it.
+A seed repeats its run only on the build that found it. The first five ran with `--lanes 0.4`.
 
+- In seed 23414 of ab1cfd27, the directory's leader had a wrong clock and no other replica, and one of its two peers was lost. It had no time, so it stayed unready, and the directory's repair never finished. `status` named its clock. It borrows no witness while only half of its peers are silent, and borrowing sooner has not been tried.
+- In seed 5646 of 6a9e7859, a split workspace with credit had expired holds on both sides of a period's end, and a needed link was 2 s slow. Each census took 8 s, and the holds were still ending in order after 110 s. Meanwhile a grant, a deletion, a commit and a read got `busy`. Fewer ends need that order now, but nobody has measured this case again.
+- In seed 21607 of be33916d, the nodes' times were ten days apart after many leaps, and one node was lost. Such a step must last for 600 s, which is longer than the simulation waits. Whether it would then have ended was not tried.
+- In seed 21617 of be33916d, two of three running nodes had the same wrong time, so no repair was allowed. `status` advised setting their clocks, which the simulated operator does not do.
+- In seed 8981 of 6a9e7859, a node came back on an old disk at a new address, and heard no node that had stayed in place. It stayed unready, and its log said what to do.
+- A model's checker twice saw an empty period with a final row and no `final` alert, where the limit was deleted or replaced near the period's end.
+- A reader's first pass of the feed got `too_old` after the clocks leapt by 100 minutes, though no row had expired. By reading, the leap ended the first hour that a new cursor is allowed.
 - In seed 1321 of `WalletConversionTest`, a holder makes the same claim thousands of times while the test's clock stands still. It may end once time moves on.
 - [Earlier builds](seeds-of-0.6.md#the-hunt-on-the-last-builds) stalled in three more seeds. In 72046911, one of two running nodes would not believe a leap of the clocks, and the other had restarted. In 72049537, a range's voters had an empty disk, an old disk and bit rot, so it seems that nobody could send a snapshot. In 73004307, snapshots queued on a slow link. Seed 72013327 was never replayed.
 - Seeds 66167678, 66176730 and 66177621 were never traced, and in 66166864 a node was ready with no leader or no time. ([story](last-seeds.md))
@@ -70,6 +77,7 @@ A seed repeats its run only on the build that found it.
 
 ## Memory
 
+- By reading, a lifetime limit keeps every spent credit that never expires, since a raise could give it back. So its wallet grows with each top-up.
 - A node with four lanes that restarted with too little index memory took 11% more than that bound in one run, and kept it in another. ([story](bugs/lanes-pass-the-index-memory.md))
 - An ended hold with a subject keeps its memory until its time to live is over, if one message is lost. ([story](bugs/released-holds-of-subjects-block-reserves.md))
 - A read of history has no bound in bytes.
