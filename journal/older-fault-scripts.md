@@ -1,7 +1,7 @@
 # Older fault scripts that no longer got through their set-up
 
 Models that tested earlier releases left 322 scripts, each of which shows one bug. On the way to 0.7.0, 46 did not exit 0, and two of those show open bugs.
-A model adapted the others, or found that they needed no copy. [Earlier copies](changed-tests.md) were not kept and had to be made again, so these are in [testing/fixed-faults](../testing/fixed-faults), which `./tallyhall hunt` runs.
+A model adapted all but one of the others, or found that they needed no copy. [Earlier copies](changed-tests.md) were not kept and had to be made again, so these are in [testing/fixed-faults](../testing/fixed-faults), which `./tallyhall hunt` runs.
 
 Each result is from one run on `155b9780`, on three cores of a very busy machine, unless it says otherwise. The copies were not run on the releases that had the bugs, nor with their other options.
 
@@ -21,7 +21,6 @@ Each result is from one run on `155b9780`, on three cores of a very busy machine
 | `third-node-believes-its-wrong-clock` | The node with the wrong clock replaces a removed third node. `FROM=1` is gone | No stamp is ahead, and no hold expired |
 | `removed-node-keeps-its-votes` | A ticket | Rebuilt |
 | `records-missing` | One lane | 0 of 1,000 charged again |
-| `repair-forgets-second-loss` | One lane. The bad reads give zeros, and the fetch's sync is held on the `export` thread, which now makes it | **No verdict:** no merge met the second fault |
 | `replica-never-rebuilt` | 70,000 holds with long keys make the large state. Its 70,000 grants had not ended after 1,000 s, which was not traced | Ready after 21 s |
 | `full-disk-keeps-expired-keys` | One lane. Both clocks leap by 30 hours, twice, since a file ages only by the monotonic one | None kept, and the charge is allowed. The disk kept 75 MB free, so a wholly full one was not tried |
 | `disk-full-other-language` | Its own variable no longer begins with `TALLYHALL_` | No node stopped |
@@ -38,7 +37,7 @@ Each result is from one run on `155b9780`, on three cores of a very busy machine
 | `restore-sends-alert-under-new-id` | `--with-webhook` | One id for each alert |
 | `new-ip-behind-name` | `init` | **17.7 s, over its 15 s,** beside five other cases. Then 8.4 s with fewer beside it |
 | `slow-dns-stalls-node` | `init` | The longest wait is 0.3 s |
-| `slow-leader-never-hands-over` | It slows the node that leads, which must know that it is slow | **No verdict** yet |
+| `slow-leader-never-hands-over` | It slows whichever node leads, and its printout allows for no ended charge | It lost the lead after 0.6 s, before it knew that it was slow. So did two drafts, so its own handover is shown only at 100 ms |
 | `partial-tls-records-fill-heap` | It waits for readiness instead of a line in the log | The node goes on |
 | `peer-link-reset-after-handshake` | The same | 0 of 5 reset |
 | `settings-silent-misreads` | `init --single` | 0 of 3 misread |
@@ -60,9 +59,12 @@ Each result is from one run on `155b9780`, on three cores of a very busy machine
 
 - Removing a dead third node leaves it a voter, so the first draft of `both-go-on-alone` had no pair. In the second the directory was no pair, so no vouch was advised. Both exited 0, and the copy now refuses such a run.
 - Without `adopt`, the copies of `copies-while-originals-stopped` never decide, so only the originals did.
-- With reads that fail by EIO, `repair-forgets-second-loss` failed its set-up twice.
-- When `slow-leader-never-hands-over` moved the leadership first, that node lost it again before it knew that it was slow, in two runs of two.
 
 ## A lead
 
 In `both-go-on-alone`, the vouch is accepted for the directory and three ranges. For the 30 s that were watched, those ranges then waited for an agreed time, since no other node's clock could be heard. They did not decide after the other node's removal either. No answer was wrong.
+
+## No verdict
+
+`repair-forgets-second-loss` has no copy, because six runs of drafts did not get through their set-up. They had one lane, and the last ones gave zeros for the bad reads, as the copy for 0.5.0 did.
+The first damage is then logged, but no merge meets the second fault within 15 s, even after 12,300 more keys. Why was not traced. `RecordDamageTest.anImportDoesNotEndALossThatCameAfterItsBeginning` guards the fix.

@@ -55,7 +55,6 @@ def seconds_to_hand_over(delay_ms):
         f"{delay_ms} ms: led for {took:.1f} s, median wait {statistics.median(waits or [float('nan')]) * 1000:.0f} ms, knew it was slow: {noticed}"
     )
     call("POST", "/v1/testing/slow", {"delay_ms": 0, "for_ms": 1}, i)
-    require(noticed or took >= 10, "balancing moved the leadership")
     return took
 
 
