@@ -17,8 +17,10 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Restores random customers with whole logs. Unless the restore names a workspace, all that callers
@@ -49,6 +51,12 @@ class RestoredCustomersTest {
   @AfterAll
   static void showWhatWasCompared() {
     COMPARED.show();
+  }
+
+  @Test
+  @ExpectedToFail("the restore puts the limit just after the period's end")
+  void aLimitThatWasPutAsItsPeriodEndedKeepsItsEmptyRow() throws IOException {
+    eachIsAsItWasOrIsNamed(4_059);
   }
 
   @ParameterizedTest
