@@ -654,3 +654,34 @@ The audit already judged `"grown": false`, and `CutGrantAuditTest` now has a doc
 ## Gateways' follow-ups
 
 `GateTest` now tells each run the cluster's time, since stored calls wait for that. Three of its tests demanded an empty folder, and now demand that no file of calls is left, since the folder keeps the note of the time.
+
+## From 6a9e7859 to 9a21d764
+
+A model that wrote none of these changes judged them, including those of the last three sections. It went by reading, except where a run is named.
+
+| Test or check | Verdict |
+|---|---|
+| The reference | Six changes follow the wallet's or the manual's rules, though the rollover cap changed on both sides at once. **Three rules for subjects copy the ledger**, and the manual was changed for two. In a run, the former reference differed in 6 of CI's 300 histories, all on those three. In seed 67, a subject's ended period with 200 of overage can no longer be read after its anchor changes and returns. |
+| `RiggedCustomer` | **It is looser.** No call after an outage meets a hold's 250 ms of grace any more. The 300 histories also passed with the former timing, as did the smaller mix whose test was deleted. |
+| `RandomCustomer` | **Its workload is easier.** It logs first holds and denials as the manual already asked, and so avoids two known issues. Its new busy seed also accepts a lost or invented threshold alert beside holds. |
+| `KeyOutcome.extendsFrom` | It is looser, as the new rule of call numbers requires: a resent report may count from its first copy. **No doctored history tests that, and no audit sees a late copy extend a hold.** |
+| `Conservation.isForgotten` | It corrects a wrong expectation for wallets, but is looser for all limits. A period with 41 newer ones may now vanish unchecked while an older one stays. |
+| `PlansTest` | Two comparisons ignore `decidedAtMs`, so **any stamp passes**, where a millisecond or so had to be allowed. The rest is stricter or as strict. |
+| `Rig.ask`, `DecidingTest`, `DueOrderTest` | They follow the rule that no key shares a change's millisecond. The comparison with the reference uses `send`, and still meets that case. |
+| `GateTest` | It is as strict about calls. A stray file of another name would now pass. |
+| `BorrowedBugsTest` | It is as strict. In a run that ignored the terms of refused pre-votes, neither its old nor its new form failed. `LostVoterTest` and `RandomFaultsTest` did. |
+| The two random restores | They keep every seed, compare no less on those, and gain some. |
+| `ConnectionLimitTest`, `HoldRules`, the other audits and the history check | They are stricter. |
+| `ReportTest`, `AuditTest`, `WebhookTest` | They correct expectations that were the faults themselves. |
+| Seven ported planted bugs | They plant the same faults. |
+
+Each of the eleven deleted cases has a test in its place, though `restore-lowers-replaced-limit` has only a random seed. The four about restores passed again on real processes.
+
+Of the 34 scripts in `testing/fixed-faults`, these differ from their originals in more than the set-up or a stricter verdict:
+
+- `replica-never-rebuilt` **has lost its trigger**. Its holds are many small pieces, and the fault was one large piece. `LargeStateTest` still has that.
+- `both-go-on-alone` **no longer demands a range with two voters**, so it can pass without its trigger.
+- `copies-while-originals-stopped` and `displaced-original-of-two` accept a copy that never gets ready, and nobody adopts it. They no longer test an original beside a copy that has taken over.
+- `third-node-believes-its-wrong-clock` replaces a third node, and no longer grows a cluster from one or two.
+- `restore-bills-overage-after-plan-change` accepts guesses, but demands the same bill.
+- `nginx-gate-bills-refused-users` stalls for 10 s, not 4 s, and four scripts about disks run with one lane.
