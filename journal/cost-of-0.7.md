@@ -37,4 +37,13 @@ The method is the same, and all twelve audits were clean. The host was crowded, 
 | `last-drop` at `dd0fe9e2`: CPU for a decision, in microseconds | 126.4 (123.3 to 131.3) | 137.2 (129.3 to 137.3) |
 | `last-drop`: the hot workspace's p99, in ms | 44.3 (42.5 to 69.6) | 37.4 (34.8 to 40.4) |
 
-Neither the drills nor `retry-storm` have run since then.
+## At `ca193b9e`
+
+The method is the same, but `retry-storm` ran for 35 s and `hot-split` for 50 s. All twelve audits were clean, and no call stayed undecided. The ranges overlap, and no fix was timed by itself.
+
+| Figure | 0.6.0 | `ca193b9e` |
+|---|--:|--:|
+| `hot-split`: CPU for a decision, in microseconds | 108.4 (104.3 to 117.2) | 115.2 (111.0 to 116.0) |
+| `hot-split`: the hot workspace's p99, in ms | 11.8 (11.0 to 12.1) | 12.3 (11.8 to 14.5) |
+| `retry-storm`: CPU for a decision, in microseconds | 90.2 (72.2 to 94.8) | 92.0 (82.7 to 93.6) |
+| `retry-storm`: the p99 of the hot workspace's worst second, in ms | 4,358 (4,096 to 4,686) | 4,063 (4,014 to 4,456) |

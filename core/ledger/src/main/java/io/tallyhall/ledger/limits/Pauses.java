@@ -82,6 +82,6 @@ public record Pauses(List<Period> spans, boolean isWhole) {
     if (spans.size() > MOST_KEPT) {
       throw new MalformedException("a limit has too many pauses");
     }
-    return new Pauses(List.copyOf(spans), isWhole);
+    return spans.isEmpty() ? NONE : new Pauses(List.copyOf(spans), isWhole);
   }
 }
