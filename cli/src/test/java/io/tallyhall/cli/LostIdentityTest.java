@@ -35,7 +35,8 @@ class LostIdentityTest {
           .expect(200, "allowed")
           .with("/replayed", "true");
       try (Stream<Path> files = Files.list(data)) {
-        List<Path> aside = files.filter(Files::isDirectory).toList();
+        List<Path> aside =
+            files.filter(it -> Files.isDirectory(it) && !it.endsWith("follow-ups")).toList();
         assertThat(aside).hasSize(1);
         assertThat(aside.getFirst().resolve("control")).hasBinaryContent(control);
       }

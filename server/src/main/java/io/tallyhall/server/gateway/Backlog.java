@@ -161,6 +161,7 @@ public final class Backlog {
   /** The last flush of the process. */
   public synchronized void close() {
     isClosed = true;
+    files.noteLastChance();
     flush();
     if (unwritten.isEmpty()) {
       // What a stop stores says more exactly which calls may have been billed.

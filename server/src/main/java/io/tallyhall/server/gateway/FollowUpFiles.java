@@ -34,6 +34,7 @@ final class FollowUpFiles {
   private final Map<Path, Long> sizes = new HashMap<>();
 
   private long bytes;
+  private boolean isLastChance;
 
   FollowUpFiles(Path folder, LongSupplier freeDiskBytes) throws IOException {
     this.folder = folder;
@@ -78,7 +79,15 @@ final class FollowUpFiles {
    * since nothing else makes them go.
    */
   private long bytesToLeaveFree() {
-    return bytes < RESERVE_BYTES / 4 ? RESERVE_BYTES / 2 : 2 * RESERVE_BYTES;
+    if (bytes >= RESERVE_BYTES / 4) {
+      return 2 * RESERVE_BYTES;
+    }
+    return isLastChance ? 0 : RESERVE_BYTES / 2;
+  }
+
+  /** At a stop, calls can wait in memory no longer, so that quarter may be the disk's last. */
+  void noteLastChance() {
+    isLastChance = true;
   }
 
   boolean hasUnread() {

@@ -436,6 +436,14 @@ class GateTest {
   }
 
   @Test
+  void aStopStoresItsRecordsEvenWithinThatHalf() throws IOException {
+    freeDiskBytes = 100 << 20;
+    Decide record = recordAnswered(BUSY, BUSY);
+
+    assertThat(sentByTheNextRun()).map(Decide::key).containsExactly(record.key());
+  }
+
+  @Test
   void aRecordWaitsUntilItsTokenIsOutOfDoubt() throws IOException {
     gate.followUp(recordOf("r1", ONE), "hash");
     gate.stop();
