@@ -685,3 +685,5 @@ Of the 34 scripts in `testing/fixed-faults`, these differ from their originals i
 - `third-node-believes-its-wrong-clock` replaces a third node, and no longer grows a cluster from one or two.
 - `restore-bills-overage-after-plan-change` accepts guesses, but demands the same bill.
 - `nginx-gate-bills-refused-users` stalls for 10 s, not 4 s, and four scripts about disks run with one lane.
+
+Two later changes have yet to be checked by another model. `LostIdentityTest` no longer counts `follow-ups/`, which every node now has, among the folders that were set aside. The reference's `Period.turnFinalUnlessWaiting` was changed together with the ledger.
