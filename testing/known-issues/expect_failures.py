@@ -13,7 +13,6 @@ from case_runner import CASES, ROOT, Run, names_in, run_all
 QUICK = ["old-folders-of-moved-cluster"]
 # These do not show in every run.
 RACES = {
-    "change-due-at-upgrade-stops-workspace",
     "slow-peer-election",
     "starved-follower-stalls-range",
     "vouch-drops-records-that-waited-on-disk",

@@ -185,7 +185,7 @@ public record CreditPools(Account account) {
             .map(place -> new CreditEnds.End(place.limit.id(), place.credits().soonestEndMs()))
             .filter(end -> end.atMs() != Answer.NEVER)
             .toList();
-    return new CreditEnds(ends).keepingOrder(account.limitSet().creditEnds().keepOrder());
+    return account.limitSet().creditEnds().with(ends);
   }
 
   /** Whether some of the pool's credit expired after the first instant, and by the second. */

@@ -3,8 +3,8 @@ package io.tallyhall.ledger.budget;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.limits.CreditEnds;
 import io.tallyhall.ledger.limits.Limit;
-import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Transition;
 import io.tallyhall.ledger.limits.WalletMark;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
@@ -23,21 +23,25 @@ import org.jspecify.annotations.Nullable;
  */
 public record DueOrder(Account account) {
   /**
-   * Tells the holders whether a change waits, which they must stop for. From cluster format 7, it
-   * must follow every change at home.
+   * Tells the holders whether a change waits and as of when, since they must stop for it. From
+   * cluster format 7, it must follow every change at home.
    */
   public void announce() {
-    LimitSet limitSet = account.limitSet();
-    account.adopt(limitSet.with(limitSet.creditEnds().keepingOrder(hasWaitingChange())));
+    account.adopt(account.limitSet().with(announcement()));
     account.settleIfAlone();
   }
 
   public boolean isAnnounced() {
-    return account.limitSet().creditEnds().keepOrder() == hasWaitingChange();
+    return account.limitSet().creditEnds().equals(announcement());
   }
 
-  private boolean hasWaitingChange() {
-    return waitingChangeMs() != Answer.NEVER;
+  private CreditEnds announcement() {
+    long dueMs = waitingChangeMs();
+    long instantMs = changeInstantMs();
+    return new CreditEnds(
+        account.limitSet().creditEnds().ends(),
+        dueMs != Answer.NEVER,
+        instantMs > dueMs ? instantMs : 0);
   }
 
   long waitingChangeMs() {
@@ -48,7 +52,11 @@ public record DueOrder(Account account) {
   /** The same, unless cluster format 6 has moved credit past it. No wallet goes back in time. */
   long changeInstantMs() {
     long dueMs = waitingChangeMs();
-    return dueMs == Answer.NEVER ? dueMs : Math.max(dueMs, account.wallets().reachedMs());
+    if (dueMs == Answer.NEVER) {
+      return dueMs;
+    }
+    long announcedMs = account.limitSet().creditEnds().changeNotBeforeMs();
+    return Math.max(dueMs, account.isHome() ? account.wallets().reachedMs() : announcedMs);
   }
 
   /** The next instant at which credit or a wallet's period ends, or the waiting change is due. */

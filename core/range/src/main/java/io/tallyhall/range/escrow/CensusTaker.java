@@ -4,6 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Route;
 import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
@@ -129,14 +130,23 @@ final class CensusTaker {
   boolean settles(Account account, CensusRound complete) {
     return complete.settles(account)
         && (account.caps().beingCut().isEmpty()
-            || !complete.countsOverdueAt(askedVersionSinceMs)
-            || creditGoesFirst(account));
+            || !complete.countsOverdueAt(holdsEndedByMs(account, askedVersionSinceMs)));
   }
 
-  /** Whether the overdue holds are waiting for credit to end or move, and so count as open. */
-  boolean creditGoesFirst(Account account) {
-    return (account.hasCredit() || account.order().nextEventMs() <= time.nowMs())
-        && putOffEnds.areAllThatIsOverdue();
+  /**
+   * For work that a due event may wait for: it waits for the holds that were overdue at the time
+   * that this returns. Those that wait for an event count as open, so that no wait is circular.
+   */
+  long holdsEndedByMs(Account account, long sinceMs) {
+    boolean eventGoesFirst =
+        (account.hasCredit() || account.order().nextEventMs() <= time.nowMs())
+            && putOffEnds.areAllThatIsOverdue();
+    return eventGoesFirst ? 0 : aheadOfTheChange(account, sinceMs);
+  }
+
+  /** A hold that ends after the waiting change may wait for it at its holder, unseen by home. */
+  private static long aheadOfTheChange(Account account, long sinceMs) {
+    return Math.min(sinceMs - Holds.GRACE_MS, account.changeDueAtMs()) + Holds.GRACE_MS;
   }
 
   /** A request that began to wait later would only be put off again. */
@@ -235,7 +245,7 @@ final class CensusTaker {
       gathering.censusEnded(account, exactness);
       long timeMs = Math.max(sum.latestMs(), ledger.timeMs());
       boolean overdue = complete.countsOverdueAt(Long.MAX_VALUE);
-      putOffEnds.censusEnded(complete);
+      putOffEnds.censusEnded(complete, aheadOfTheChange(account, Long.MAX_VALUE));
       if (overdue) {
         restUntilNanos = complete.startedAtNanos + REST_AFTER_OVERDUE_NANOS;
         pipeline.keepTicking();

@@ -19,8 +19,9 @@ final class PutOffEnds {
     sinceMs.merge(holder, waitingSinceMs, Math::min);
   }
 
-  void censusEnded(CensusRound round) {
-    List<EscrowMessage.Report> overdue = round.withOverdueAt(Long.MAX_VALUE).toList();
+  /** Only the holds that were overdue at that time matter. */
+  void censusEnded(CensusRound round, long timeMs) {
+    List<EscrowMessage.Report> overdue = round.withOverdueAt(timeMs).toList();
     sinceMs.keySet().retainAll(overdue.stream().map(answer -> answer.holder().first()).toList());
     allWait = !overdue.isEmpty() && overdue.stream().allMatch(this::hasTriedItsOldest);
   }

@@ -165,7 +165,7 @@ public final class CreditProposer {
 
     @Override
     protected long holdsEndedByMs(Account account) {
-      return escrow.home(account).creditGoesFirst(account) ? 0 : sinceMs;
+      return escrow.home(account).holdsEndedByMs(account, sinceMs);
     }
 
     void gather(Account account, long timeMs) {

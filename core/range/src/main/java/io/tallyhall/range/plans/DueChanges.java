@@ -104,7 +104,10 @@ final class DueChanges {
             .distinct()
             .limit(account.isShared() ? 1 : Long.MAX_VALUE)
             .toList();
-    if (!ofFormat6.isEmpty()) {
+    if (account.isShared() && term.node().usesFormat7() && !account.order().isAnnounced()) {
+      // Holds wait for the announcement, so it waits for nothing.
+      wallets.advance(account, last, failed);
+    } else if (!ofFormat6.isEmpty()) {
       ofFormat6.stream().skip(1).forEach(name -> credits.settle(account, name, _ -> {}, () -> {}));
       credits.settle(account, ofFormat6.getFirst(), last, failed);
     } else if (wallets.isDue(account) && (account.isShared() || !changes)) {
