@@ -11,7 +11,10 @@ import io.tallyhall.ledger.wallet.Opening;
 import io.tallyhall.ledger.wallet.Terms;
 import io.tallyhall.ledger.wallet.Usage;
 import io.tallyhall.ledger.wallet.Wallet;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,20 +44,48 @@ record WalletConversion(Account home, long nowMs) {
     Opening opening = new Opening(wallet);
     // The latest pool has every key, and so the order of grants that are equally old.
     places.reversed().forEach(place -> addGrants(opening, place));
+    Map<CounterKey, List<CounterKey>> chains = chainsAmong(places);
     places.stream()
         .filter(
             place ->
                 !isFinal(place)
+                    || chains.containsKey(keyOf(place))
                     || place.credits().outlastsItsPeriod()
                     || place.allotment().pool().granted() > 0)
         .forEach(place -> addPeriod(opening, place));
-    if (current != null) {
-      Limit live = home.limitSet().limit(current.limit());
-      if (home.peek(live.id(), nowMs).period().contains(live.lastSwitchMs())) {
-        home.takeovers().predecessorsOf(live).forEach(old -> opening.shareSize(old, current));
-      }
-    }
+    chains.forEach((heir, predecessors) -> shareSize(opening, predecessors, heir));
     opening.finish(current, nowMs, nextSpan);
+  }
+
+  /** Each heir, with those of its predecessors whose figures can still change. */
+  private Map<CounterKey, List<CounterKey>> chainsAmong(List<Place> places) {
+    Map<CounterKey, Place> byKey = new HashMap<>();
+    places.forEach(place -> byKey.put(keyOf(place), place));
+    Map<CounterKey, List<CounterKey>> chains = new LinkedHashMap<>();
+    if (places.size() > 1) {
+      home.takeovers()
+          .heirs(places.getFirst().limit().name())
+          .forEach(
+              (old, heir) -> {
+                Place place = byKey.get(old);
+                if (place != null && !isFinal(place) && byKey.containsKey(heir)) {
+                  chains.computeIfAbsent(heir, _ -> new ArrayList<>()).add(old);
+                }
+              });
+    }
+    return chains;
+  }
+
+  private void shareSize(Opening opening, List<CounterKey> predecessors, CounterKey heir) {
+    opening.shareSize(predecessors, heir);
+    Limit limit = home.limitSet().limit(heir.limit());
+    long rollover = limit.spec().extras().rollover();
+    if (rollover > 0
+        && heir.periodEndMs() <= nowMs
+        && limit.wasLiveAt(heir.periodEndMs())
+        && home.limitSet().live(limit.name()) != null) {
+      opening.rolledOverTheRest(heir, rollover);
+    }
   }
 
   /** Over all holders. What is held in a period that they may have forgotten counts as used. */
@@ -113,9 +144,7 @@ record WalletConversion(Account home, long nowMs) {
     Payers work = payers(place, standing.used(), refunded);
     Payers all = payers(place, Math.min(pool.cap(), standing.used() + standing.held()), refunded);
     tab.paidBySize(share(ownSize(pool), work.size, all.size));
-    if (periodOf(place).contains(nowMs)) {
-      tab.tookOver(pool.adjustments().takenOver());
-    }
+    tab.tookOver(pool.adjustments().takenOver());
     tab.paidByEndedCredit(share(endedCredit(pool, refunded), work.endedCredit, all.endedCredit));
     grantsLeft(place.spending(0))
         .forEach(
@@ -185,6 +214,10 @@ record WalletConversion(Account home, long nowMs) {
 
   private static Opening.Share share(long whole, long used, long usedAndHeld) {
     return new Opening.Share(used, usedAndHeld - used, whole - usedAndHeld);
+  }
+
+  private static CounterKey keyOf(Place place) {
+    return Wallets.keyOf(place.limit().id(), place.allotment());
   }
 
   private static Period periodOf(Place place) {

@@ -14,6 +14,7 @@ import io.tallyhall.ledger.wallet.Wallet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -322,13 +323,17 @@ public final class WalletKeeper {
 
   /** Among all its limits' stored periods that end after that instant, ready to be changed. */
   List<CreditPools.Place> places(long afterMs, Predicate<Allotment> wanted) {
+    return placesWhere(afterMs, (_, pool) -> wanted.test(pool));
+  }
+
+  List<CreditPools.Place> placesWhere(long afterMs, BiPredicate<Limit, Allotment> wanted) {
     Limit own = home.limitSet().limit(purse.limit);
     List<CreditPools.Place> places = new ArrayList<>();
     for (Limit limit : home.limitSet().namesakes(own.name())) {
       for (Period period : home.periods(limit.id()).periods()) {
         if (period.endMs() > afterMs
             && limit.inheritsCreditOf(own)
-            && wanted.test(home.peek(limit.id(), period.startMs()))) {
+            && wanted.test(limit, home.peek(limit.id(), period.startMs()))) {
           places.add(new CreditPools.Place(limit, home.touch(limit.id(), period.startMs())));
         }
       }

@@ -10,8 +10,11 @@ import io.tallyhall.ledger.limits.WalletMark;
 import io.tallyhall.ledger.wallet.Usage;
 import io.tallyhall.ledger.wallet.Wallet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -141,14 +144,7 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
       purse.state = Purse.State.COUNTING;
       keeper.announce(false);
     }
-    List<CreditPools.Place> places =
-        keeper.places(
-            0,
-            it ->
-                it.period().endMs() > atMs
-                    || !it.pool().grants().isEmpty()
-                    || !it.pool().credits().isEmpty()
-                    || it.pool().credits().isLending());
+    List<CreditPools.Place> places = placesToConvert(keeper, limit.name(), atMs);
     // Holders may have forgotten the oldest.
     if (!knowsOrAsks(
             keeper,
@@ -163,6 +159,21 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
     purse.mayRest = false;
     convert(keeper, places, atMs);
     return true;
+  }
+
+  private List<CreditPools.Place> placesToConvert(WalletKeeper keeper, String name, long atMs) {
+    Map<CounterKey, CounterKey> heirs = home.takeovers().heirs(name);
+    Set<CounterKey> sharing = new HashSet<>(heirs.keySet());
+    sharing.addAll(heirs.values());
+    return keeper.placesWhere(
+        0,
+        (limit, it) ->
+            it.period().endMs() > atMs
+                || !it.pool().grants().isEmpty()
+                || !it.pool().credits().isEmpty()
+                || it.pool().credits().isLending()
+                || (sharing.contains(Wallets.keyOf(limit.id(), it))
+                    && !Periods.isSettled(it.period(), atMs)));
   }
 
   private void convert(WalletKeeper keeper, List<CreditPools.Place> places, long atMs) {

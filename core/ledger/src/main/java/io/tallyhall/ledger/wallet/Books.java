@@ -239,6 +239,7 @@ final class Books {
     tabs.add(tab);
     tab.stage = Tab.Stage.CURRENT;
     tab.reach.sources().clear();
+    tab.readsItsReach = false;
     tab.awaitedHolds = 0;
     tab.spans.add(new Span(tab, spanNumber));
   }

@@ -80,7 +80,7 @@ final class BooksCodec {
     out.varint(tab.key.limit()).varint(tab.key.periodEndMs()).varint(tab.startMs).bool(tab.soft);
     out.varint(tab.firstSpan).varint(tab.size.serial).u8(tab.stage.ordinal()).varint(tab.family);
     out.varint(tab.rollover).varint(tab.refunded).varint(tab.awaitedHolds).varint(tab.awaitedBelow);
-    writeParts(tab.reach, out.varint(tab.sizeGivenUp));
+    writeParts(tab.reach, out.bool(tab.readsItsReach).varint(tab.takenForHolds));
     out.varint(tab.spans.size());
     tab.spans.forEach(span -> writeSpan(span, pieces.get()));
   }
@@ -94,7 +94,8 @@ final class BooksCodec {
     tab.refunded = in.varint();
     tab.awaitedHolds = in.varint();
     tab.awaitedBelow = in.varint();
-    tab.sizeGivenUp = in.varint();
+    tab.readsItsReach = in.bool();
+    tab.takenForHolds = in.varint();
     readInto(tab.reach, in);
     readEach(in, piece -> tab.spans.add(readSpan(tab, piece)));
     return tab;

@@ -20,6 +20,9 @@ record Counting(Books books, long nextSpan) {
       books.pinOpenSpan();
     }
     span.add(change);
+    long returned = books.isOpen(span) ? 0 : Math.clamp(-change.held(), 0, tab.takenForHolds);
+    tab.takenForHolds -= returned;
+    tab.size.left += returned;
     long unused = tab.soft ? -span.unpaid() : -change.held() - change.work();
     if (unused > 0) {
       release(span, unused);

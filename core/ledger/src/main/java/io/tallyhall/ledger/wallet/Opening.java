@@ -51,24 +51,64 @@ public final class Opening {
   }
 
   /**
-   * Lets one added period share the size of another that {@link OpeningTab#tookOver took over} its
-   * usage. It keeps its own if it has used more since, which its refunds would add to that size.
+   * Lets added periods share the size of another that {@link OpeningTab#tookOver took over} their
+   * usage. No figure changes until one of their holds ends, or one of their keys is refunded.
+   *
+   * @param predecessors the latest first
    */
-  public void shareSize(CounterKey predecessor, CounterKey successor) {
-    Source shared = findAdded(successor).orElseThrow().size;
-    Tab tab = findAdded(predecessor).orElse(null);
-    if (tab == null || tab.sum(span -> span.parts.of(tab.size)) > shared.takenOver) {
-      return;
+  public void shareSize(List<CounterKey> predecessors, CounterKey heir) {
+    Tab last = findAdded(heir).orElseThrow();
+    Source shared = last.size;
+    List<Tab> tabs = predecessors.stream().map(key -> findAdded(key).orElseThrow()).toList();
+    tabs.forEach(tab -> share(tab, shared));
+    added.removeAll(tabs);
+    added.addAll(added.indexOf(last), tabs.reversed());
+    for (Tab tab : tabs) {
+      tab.takenForHolds = Math.min(shared.takenOver, tab.sum(span -> span.unpaid() - span.debt()));
+      shared.takenOver -= tab.takenForHolds;
     }
+  }
+
+  private void share(Tab tab, Source shared) {
     for (Span span : tab.spans) {
-      shared.takenOver -= span.parts.of(tab.size);
-      span.parts.add(shared, span.parts.of(tab.size));
+      long part = span.parts.of(tab.size);
+      long known = Math.min(part, shared.takenOver);
+      shared.takenOver -= known;
       span.parts.sources().remove(tab.size);
+      span.parts.add(shared, known);
+      if (known < part) {
+        // It has used more since. The shared size has not paid that, and must not get it back.
+        Source lost = endedSource();
+        lost.takenBack = 0;
+        span.parts.add(lost, part - known);
+      }
     }
     tab.reach.set(shared, tab.reach.of(tab.size));
     tab.reach.sources().remove(tab.size);
-    tab.sizeGivenUp = Math.max(0, tab.size.amount - shared.amount);
     tab.size = shared;
+    tab.readsItsReach = true;
+  }
+
+  /**
+   * For an heir whose period has ended, once it shares its size. Format 6 counted what rolled over
+   * as taken over, so that is what no predecessor accounts for.
+   */
+  public void rolledOverTheRest(CounterKey heir, long upTo) {
+    Tab tab = findAdded(heir).orElseThrow();
+    if (tab.size.rolled == 0) {
+      tab.size.rolled = tab.size.takenOver;
+      tab.size.takenOver = 0;
+      tab.readsItsReach = true;
+    }
+    if (tab.size.left <= 0 && tab.rollover == 0) {
+      tab.rollover = upTo;
+    }
+  }
+
+  private Source endedSource() {
+    Source ended = books.add(Source.Kind.EXPIRING_CREDIT, "", 0);
+    ended.untilSpan = 0;
+    return ended;
   }
 
   private Optional<Tab> findAdded(CounterKey period) {
@@ -82,7 +122,7 @@ public final class Opening {
     for (Tab tab : added) {
       if (tab.key.periodEndMs() <= nowMs) {
         tab.stage = Tab.Stage.OVER;
-        tab.size.rollsUpTo = tab.rollover;
+        tab.size.rollsUpTo = Math.max(tab.size.rollsUpTo, tab.rollover);
       }
     }
     books.findTab(current).ifPresent(books::makeCurrent);
@@ -131,9 +171,7 @@ public final class Opening {
     /** What work does not account for is room that refunds have given back. */
     public void paidByEndedCredit(Share share) {
       if (share.used > 0) {
-        Source ended = books.add(Source.Kind.EXPIRING_CREDIT, "", 0);
-        ended.untilSpan = 0;
-        paidBy(ended, new Share(share.used, 0, 0));
+        paidBy(endedSource(), new Share(share.used, 0, 0));
       }
       if (share.pledged + share.spare > 0) {
         paidBy(books.refundedRoom(tab), new Share(0, share.pledged, share.spare));
@@ -153,6 +191,7 @@ public final class Opening {
 
     public void rolledOver(long amount) {
       tab.size.rolled = amount;
+      tab.size.takenOver -= amount;
       tab.reach.add(tab.size, amount);
     }
 

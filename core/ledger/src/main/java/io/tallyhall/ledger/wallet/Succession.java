@@ -62,5 +62,6 @@ record Succession(Books books, long nextSpan) {
       shared.left -= part - counted;
     }
     tab.size = shared;
+    tab.takenForHolds = 0;
   }
 }

@@ -36,8 +36,11 @@ final class Tab {
   /** A limit and its successor have the same one. */
   Source size;
 
-  /** By how much its own size was larger than the one that an {@link Opening} made it share. */
-  long sizeGivenUp;
+  /** Whether an {@link Opening} has shared its size, so that only its reach tells what it left. */
+  boolean readsItsReach;
+
+  /** What cluster format 6 took off the shared size for its soft holds that had no room. */
+  long takenForHolds;
 
   /** Tabs of one family have the same plain grants. */
   long family;
@@ -118,10 +121,13 @@ final class Tab {
    * that, but is counted only now and then, so this period's limit must not depend on it.
    */
   long unspent() {
-    long ofSize = size.amount + sizeGivenUp - size.rolled - sum(span -> span.parts.of(size));
+    long own = size.amount - size.rolled - sum(span -> span.parts.of(size));
+    long ofSize =
+        readsItsReach
+            ? reach.of(size)
+            : Math.clamp(own, 0, Math.max(0, reach.of(size) - size.rolled));
     long ofGrants = reach.only(it -> it.isLive() && !it.isSize() && !it.isCredit()).sum();
-    return Math.min(
-        headroom(), Math.clamp(ofSize, 0, Math.max(0, reach.of(size) - size.rolled)) + ofGrants);
+    return Math.min(headroom(), ofSize + ofGrants);
   }
 
   /** No period's limit passes the greatest amount, whatever its sources have. */
