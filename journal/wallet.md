@@ -46,7 +46,7 @@ The rules came with a small model in Python, which is not in the project. These 
 `WalletConversion` deals each period as `Spending` does, once every cut, expiry and move of credit is over. If it has grants, work and holds get a span each, since one span could move a pledge to another grant. It converts as of the instant before the first due event, so an outage across the upgrade keeps its order.
 
 Its first version let a final period call lent credit back, which changed a final bill. Two of 1,500 random histories showed that. A period that has overage at the conversion gives up calling back too, or a balance would fall. A further overrun there is overage, which 0.6.0 might have paid.
-Format 6 does not tell expired credit from taken-back credit, so both count as expired. A limit that format 6 replaced [shares its successor's size](bugs/hold-across-anchor-and-upgrade.md), unless it has used more than was taken over.
+Format 6 does not tell expired credit from taken-back credit, so both count as expired. A limit that format 6 replaced [shares its successor's size](bugs/takeovers-lost-their-chain.md).
 
 ## What was checked
 

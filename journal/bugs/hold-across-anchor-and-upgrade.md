@@ -12,6 +12,6 @@ That entry also lets a split home announce a change of plan that has waited sinc
 **What failed.** Sharing the size lowered the replaced row's `limit` in about one random conversion in 20, so the row now remembers its own size.
 At first only limits with open holds were converted. But a split home cannot know of those, so split and unsplit workspaces would have differed.
 
-**Cost.** The conversion changes no figure, so what a hold got wrong by ending before it stays wrong. A replaced limit that has used more than was taken over keeps its own size.
+**Cost.** The conversion changes no figure, so what a hold got wrong by ending before it stays wrong. This fix [left gaps](takeovers-lost-their-chain.md).
 
 **Tests.** In `WalletConversionTest`: `aHoldFromBeforeTwoOldChangesCountsAsItEndsThoughNoCallOpensAWallet`, `aHoldOfALimitReplacedBeforeTheUpgradeFreesItsSuccessorsRoom` and `aSplitHomeAnnouncesAnOldWaitingChangeBeforeItIsDue`.
