@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token a bearer token, or empty; always empty from a node
  * @param cluster null from a client, and from a node before 0.5.0
+ * @param node the node's name; null from a client, and before version 4
  */
-public record Hello(int version, String token, @Nullable ClusterName cluster) {
+public record Hello(
+    int version, String token, @Nullable ClusterName cluster, @Nullable String node) {
   public static final int VERSION = 4;
 
   static final int VERSION_OF_RELEASE_06 = 3;
@@ -28,12 +30,19 @@ public record Hello(int version, String token, @Nullable ClusterName cluster) {
   private static final int CLUSTER_FOLLOWS = 1;
 
   public static Hello of(String token) {
-    return new Hello(VERSION, token, null);
+    return new Hello(VERSION, token, null, null);
   }
 
   /** A node's answer to this client's hello. */
-  public Hello answerFrom(ClusterName nodesCluster) {
-    return new Hello(Math.max(OLDEST_VERSION, Math.min(version, VERSION)), "", nodesCluster);
+  public Hello answerFrom(ClusterName nodesCluster, String nodesName) {
+    int served = Math.max(OLDEST_VERSION, Math.min(version, VERSION));
+    return new Hello(served, "", nodesCluster, served > VERSION_OF_RELEASE_06 ? nodesName : null);
+  }
+
+  /** Whether this can be the hello of that cluster's node of that name. */
+  public boolean mayBeFrom(ClusterName expectedCluster, String expectedName) {
+    return (cluster == null || cluster.id() == expectedCluster.id())
+        && (node == null || node.equals(expectedName));
   }
 
   /** The whole frame, length included. */
@@ -44,8 +53,11 @@ public record Hello(int version, String token, @Nullable ClusterName cluster) {
     if (cluster != null) {
       // Without the flag, 0.5.0 would take a node that names no cluster for one of this cluster.
       out.u8(CLUSTER_FOLLOWS).fixed64(cluster.id()).bool(true);
-      if (cluster.epoch() > 0) {
+      if (cluster.epoch() > 0 || node != null) {
         out.varint(cluster.epoch());
+      }
+      if (node != null) {
+        out.string(node);
       }
     }
     Frames.end(out, start);
@@ -68,7 +80,8 @@ public record Hello(int version, String token, @Nullable ClusterName cluster) {
       throw new MalformedException("the token is longer than " + MAX_TOKEN_LENGTH);
     }
     boolean named = in.remaining() > 1 + Long.BYTES && in.u8() == CLUSTER_FOLLOWS;
-    return new Hello(version, token, named ? readName(in) : null);
+    ClusterName cluster = named ? readName(in) : null;
+    return new Hello(version, token, cluster, named && in.remaining() > 0 ? in.string() : null);
   }
 
   private static ClusterName readName(ByteReader in) {

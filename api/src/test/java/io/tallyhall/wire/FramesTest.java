@@ -368,9 +368,9 @@ class FramesTest {
 
   @Test
   void aLaterVersionsHelloIsRead() {
-    byte[] frame = Arrays.copyOf(new Hello(99, "secret", null).toFrame(), 40);
+    byte[] frame = Arrays.copyOf(new Hello(99, "secret", null, null).toFrame(), 40);
     Hello later = Hello.read(frame, 4, frame.length - 4);
-    assertThat(later).isEqualTo(new Hello(99, "secret", null));
+    assertThat(later).isEqualTo(new Hello(99, "secret", null, null));
   }
 
   @Test
@@ -418,7 +418,7 @@ class FramesTest {
 
   @Test
   void aNodesHelloNamesItsEpoch() {
-    Hello hello = Hello.of("").answerFrom(new ClusterName(0x1234, 1_800_000_000_001L));
+    Hello hello = Hello.of("").answerFrom(new ClusterName(0x1234, 1_800_000_000_001L), "n1");
     byte[] frame = hello.toFrame();
 
     assertThat(Hello.read(frame, Integer.BYTES, frame.length - Integer.BYTES)).isEqualTo(hello);
@@ -426,10 +426,20 @@ class FramesTest {
 
   @Test
   void aNodesHelloNamesItsCluster() {
-    Hello hello = new Hello(2, "", null).answerFrom(new ClusterName(0x1234, 0));
+    Hello hello = new Hello(2, "", null, null).answerFrom(new ClusterName(0x1234, 0), "n1");
     byte[] frame = hello.toFrame();
     assertThat(HexFormat.of().formatHex(frame)).endsWith("020001000000000000123401");
     assertThat(Hello.read(frame, 4, frame.length - 4)).isEqualTo(hello);
+  }
+
+  @Test
+  void aNodeTellsItsNameOnlyFromVersion4() {
+    var cluster = new ClusterName(0x1234, 0);
+    byte[] toOld = new Hello(3, "", null, null).answerFrom(cluster, "n1").toFrame();
+    byte[] toNew = new Hello(4, "", null, null).answerFrom(cluster, "n1").toFrame();
+
+    assertThat(HexFormat.of().formatHex(toOld)).endsWith("030001000000000000123401");
+    assertThat(Hello.read(toNew, 4, toNew.length - 4)).isEqualTo(new Hello(4, "", cluster, "n1"));
   }
 
   @Test

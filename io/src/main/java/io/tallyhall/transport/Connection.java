@@ -77,8 +77,9 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   private Consumer<Connection> dial = connection -> {};
 
   /** If this one only finds out whether the node greets: who is told. */
-  private @Nullable Consumer<Boolean> probesFor;
+  private @Nullable Consumer<@Nullable Hello> probesFor;
 
+  private @Nullable Hello probedHello;
   private @Nullable Connection probe;
   private boolean isOwedAnswers;
   private int silentLooks;
@@ -108,8 +109,11 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     return InetSocketAddress.createUnresolved(parts.group(1), Integer.parseInt(parts.group(2)));
   }
 
-  /** Makes this a connection that ends with the node's hello, and says once whether that came. */
-  Connection asProbe(Consumer<Boolean> listener) {
+  /**
+   * Makes this a connection that ends with the node's hello, and passes that on, or null if none
+   * came.
+   */
+  Connection asProbe(Consumer<@Nullable Hello> listener) {
     probesFor = listener;
     return this;
   }
@@ -185,7 +189,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     if (problem != null) {
       end(problem);
     } else if (probesFor != null) {
-      greeted = true;
+      probedHello = theirs;
       end("the node greets");
     } else if (!ended) {
       greeted = true;
@@ -240,8 +244,8 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     }
   }
 
-  private void probed(boolean nodeGreets) {
-    if (nodeGreets) {
+  private void probed(@Nullable Hello theirs) {
+    if (theirs != null) {
       var unused = loop.schedule(this::endIfStillSilent, WAKING_MS, TimeUnit.MILLISECONDS);
     }
   }
@@ -289,7 +293,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
       probe.close();
     }
     if (probesFor != null) {
-      probesFor.accept(greeted);
+      probesFor.accept(probedHello);
     } else if (greeted) {
       router.broken(address);
     } else {

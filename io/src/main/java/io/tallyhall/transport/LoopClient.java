@@ -12,6 +12,7 @@ import io.tallyhall.routing.Router;
 import io.tallyhall.routing.Transport;
 import io.tallyhall.transport.socket.DirectSocket;
 import io.tallyhall.wire.ClusterName;
+import io.tallyhall.wire.Hello;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,8 +89,8 @@ public final class LoopClient implements AutoCloseable {
     router.resizeWindow(address, Integer.MAX_VALUE);
   }
 
-  /** Finds out whether a node greets at that address, on a connection that is then closed. */
-  public void greet(String address, Consumer<Boolean> greeted) {
+  /** Gets the hello of the node at that address, or null, on a connection that is then closed. */
+  public void greet(String address, Consumer<@Nullable Hello> greeted) {
     new Connection(address, loop, router, named -> null, () -> {})
         .asProbe(greeted)
         .open(bootstrap, settings);

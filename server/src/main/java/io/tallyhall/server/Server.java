@@ -339,7 +339,7 @@ public final class Server {
                   memory.open(channel),
                   requireNonNull(bridges.get(channel.eventLoop())),
                   requireNonNull(forwarders.get(channel.eventLoop())),
-                  node::cluster,
+                  hello -> hello.answerFrom(node.cluster(), self.name()),
                   tokens,
                   admitted);
           requireNonNull(binary.get(channel.eventLoop())).add(channel, connection);
@@ -413,8 +413,8 @@ public final class Server {
 
   private void watchPeerPorts(LinkSettings forwarding) {
     EventLoop loop = bulkSockets.loops().getFirst();
-    var ports =
-        new PeerPorts(clock, new LoopClient(loop, BestTransport.CHANNEL_TYPE, forwarding)::greet);
+    var client = new LoopClient(loop, BestTransport.CHANNEL_TYPE, forwarding);
+    var ports = new PeerPorts(clock, node::cluster, client::greet);
     node.watchPeerPorts(ports::isClosed);
     var _ =
         loop.scheduleWithFixedDelay(ports::tick, 0, PeerPorts.TICK_MILLIS, TimeUnit.MILLISECONDS);

@@ -90,7 +90,7 @@ final class ScriptedNode implements Closeable {
   private void serve(DataInputStream in, OutputStream out) throws IOException {
     byte[] hello = in.readNBytes(in.readInt());
     token = Hello.read(hello, 0, hello.length).token();
-    out.write(new Hello(version, "", cluster).toFrame());
+    out.write(new Hello(version, "", cluster, null).toFrame());
     while (true) {
       byte[] body = in.readNBytes(in.readInt());
       frames.incrementAndGet();

@@ -233,7 +233,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   }
 
   @Override
-  public boolean cannotForwardTo(String address) {
+  public boolean cannotForwardTo(String name, String address) {
     return closedPorts.contains(address);
   }
 }

@@ -9,8 +9,8 @@ import io.tallyhall.replication.local.NodeRoom;
 import io.tallyhall.storage.records.RecordStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the cluster logic the ranges' load and size. */
@@ -19,7 +19,7 @@ record StoredRanges(
     RecordStore records,
     NodeRoom room,
     BooleanSupplier certificateHolds,
-    Predicate<String> isPortClosed)
+    BiPredicate<String, String> isPortClosed)
     implements LocalRanges {
   @Override
   public @Nullable LedRange led(long group) {
@@ -62,8 +62,8 @@ record StoredRanges(
   }
 
   @Override
-  public boolean cannotForwardTo(String address) {
-    return isPortClosed.test(address);
+  public boolean cannotForwardTo(String name, String address) {
+    return isPortClosed.test(name, address);
   }
 
   @Override

@@ -1,15 +1,20 @@
 package io.tallyhall.server.binary;
 
 import io.tallyhall.platform.Clock;
+import io.tallyhall.wire.ClusterName;
+import io.tallyhall.wire.Hello;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Greets the binary ports of this node's peers in turn, since heartbeats show only that their peer
- * ports are open. It knows only the addresses that it has just been asked about.
+ * ports are open. A port that leads to another node counts as closed. It knows only the addresses
+ * that it has just been asked about.
  */
 public final class PeerPorts {
   public static final long TICK_MILLIS = 1_000;
@@ -23,6 +28,8 @@ public final class PeerPorts {
   /** A firewall that drops packets makes each failure take seconds. */
   private static final long FAILING_FOR_MILLIS = 10_000;
 
+  private record Peer(String name, String address) {}
+
   private static final class Port {
     volatile long askedAboutMillis;
     volatile boolean closed;
@@ -32,18 +39,23 @@ public final class PeerPorts {
   }
 
   private final Clock clock;
-  private final BiConsumer<String, Consumer<Boolean>> greeter;
-  private final Map<String, Port> ports = new ConcurrentHashMap<>();
+  private final Supplier<ClusterName> cluster;
+  private final BiConsumer<String, Consumer<@Nullable Hello>> greeter;
+  private final Map<Peer, Port> ports = new ConcurrentHashMap<>();
 
-  /** {@code greeter} says once, on the thread that ticks, whether that address has greeted. */
-  public PeerPorts(Clock clock, BiConsumer<String, Consumer<Boolean>> greeter) {
+  /** {@code greeter} answers once, on the thread that ticks, with that address's hello or null. */
+  public PeerPorts(
+      Clock clock,
+      Supplier<ClusterName> cluster,
+      BiConsumer<String, Consumer<@Nullable Hello>> greeter) {
+    this.cluster = cluster;
     this.clock = clock;
     this.greeter = greeter;
   }
 
   /** Any thread may ask, and must go on asking for as long as that node runs. */
-  public boolean isClosed(String address) {
-    Port port = ports.computeIfAbsent(address, _ -> newPort());
+  public boolean isClosed(String name, String address) {
+    Port port = ports.computeIfAbsent(new Peer(name, address), _ -> newPort());
     port.askedAboutMillis = clock.monotonicMillis();
     return port.closed;
   }
@@ -61,12 +73,13 @@ public final class PeerPorts {
         .ifPresent(next -> greet(next.getKey(), next.getValue(), now));
   }
 
-  private void greet(String address, Port port, long beganMillis) {
+  private void greet(Peer peer, Port port, long beganMillis) {
     port.dueMillis = Long.MAX_VALUE;
     port.failingSinceMillis = port.failures == 0 ? beganMillis : port.failingSinceMillis;
     greeter.accept(
-        address,
-        greeted -> {
+        peer.address(),
+        hello -> {
+          boolean greeted = hello != null && hello.mayBeFrom(cluster.get(), peer.name());
           long now = clock.monotonicMillis();
           port.failures = greeted ? 0 : port.failures + 1;
           port.closed =

@@ -17,9 +17,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +135,7 @@ public final class RunningNode {
   }
 
   /** See {@link Node#watchPeerPorts}. Every lane's thread asks. */
-  public void watchPeerPorts(Predicate<String> isClosed) {
+  public void watchPeerPorts(BiPredicate<String, String> isClosed) {
     onEachLane(lane -> lane.watchPeerPorts(isClosed));
   }
 

@@ -51,7 +51,7 @@ class BinaryConnectionTest {
             memory.open(channel),
             bridge,
             null,
-            () -> ClusterName.NONE,
+            hello -> hello.answerFrom(ClusterName.NONE, "n1"),
             new Tokens(null, () -> 0),
             admitted);
     receive(Unpooled.wrappedBuffer(Hello.of("").toFrame()));

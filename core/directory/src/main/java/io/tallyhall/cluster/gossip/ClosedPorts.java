@@ -7,7 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** Which running peers this node cannot forward calls to, and whether they can forward to it. */
 final class ClosedPorts {
@@ -17,10 +17,10 @@ final class ClosedPorts {
 
   private final Clock clock;
   private final AddressBook book;
-  private final Predicate<String> isClosed;
+  private final BiPredicate<String, String> isClosed;
   private final Map<String, Link> links = new TreeMap<>();
 
-  ClosedPorts(Clock clock, AddressBook book, Predicate<String> isClosed) {
+  ClosedPorts(Clock clock, AddressBook book, BiPredicate<String, String> isClosed) {
     this.clock = clock;
     this.book = book;
     this.isClosed = isClosed;
@@ -30,7 +30,7 @@ final class ClosedPorts {
   void hear(long from, boolean closedHere) {
     Member peer = book.member(from);
     if (peer != null && !peer.name().equals(book.self().name())) {
-      boolean closedThere = isClosed.test(peer.binary());
+      boolean closedThere = isClosed.test(peer.name(), peer.binary());
       links.put(
           peer.name(), new Link(peer.name(), closedThere, closedHere, clock.monotonicMillis()));
     }

@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,7 @@ public final class Heartbeats {
       NodeLoadMeter meter,
       ReplicaHost host,
       PeerLoads peerLoads,
-      Predicate<String> isPortClosed) {
+      BiPredicate<String, String> isPortClosed) {
     this.clock = clock;
     this.book = book;
     this.rpc = rpc;

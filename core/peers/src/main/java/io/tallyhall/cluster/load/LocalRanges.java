@@ -31,8 +31,8 @@ public interface LocalRanges {
   /** Without one, nobody can make a new connection to call them. */
   boolean hasValidCertificate();
 
-  /** Whether the binary port at that address has failed to greet while this was being asked. */
-  boolean cannotForwardTo(String address);
+  /** Whether that node has failed to greet at that binary address while this was being asked. */
+  boolean cannotForwardTo(String name, String address);
 
   /** Whether a range has lately had more requests than it could decide. */
   boolean isOverloaded();
