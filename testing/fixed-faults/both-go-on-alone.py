@@ -1,13 +1,14 @@
 """Ranges have two voters, since the node that was replacing their third died just before it could
 vote. A partition separates the two. Through each, the operator runs every vouch that `status`
-advises for the loss of the other. No range may fork, and no acknowledged charge may
-be gone once the partition heals. CONTROL=1: the commands stop once one side has gone on.
+advises for the loss of the other. One side must decide, no range may fork, and no acknowledged
+charge may be gone once the partition heals. CONTROL=1: the commands stop once one side has gone on.
 """
 
 import time
 
 from fleet import (
     CONTROL,
+    WORKSPACES,
     Fleet,
     audit,
     call,
@@ -19,7 +20,7 @@ from fleet import (
     status,
     waits,
 )
-from harness import at_once, eventually, is_healthy, require, verdict
+from harness import at_once, eventually, first_range, is_healthy, require, verdict
 
 
 class OneLink(Fleet):
@@ -53,6 +54,8 @@ eventually(lambda: len(pairs(["node3"])) >= 8, 45)
 fleet.kill(3)
 order("/v1/admin/remove", {"node": "node3"})
 require(eventually(pairs, 45), f"no range has two voters: {ranges()}")
+paired = {r["id"] for r in pairs()}
+require(any(first_range(w)["id"] in paired for w in WORKSPACES), "no workspace is in such a range")
 say("ranges with two voters:", len(pairs()), "of", len(ranges()))
 fleet.isolate(1)
 time.sleep(5)
@@ -84,6 +87,6 @@ say(
 )
 views = [dict(audit({**own[0], **own[1]}, i, 5)) for i in (0, 1)]
 verdict(
-    f"sides that went on: {len(went_on)}; keys decided twice: {twice} of 24; acknowledged charges through each node: {views}",
-    twice or len(went_on) > 1 or any(view.get("gone") for view in views),
+    f"sides that went on: {len(went_on)}; keys that each decided: {[len(side) for side in sides]}; keys decided twice: {twice} of 24; acknowledged charges through each node: {views}",
+    not any(sides) or twice or len(went_on) > 1 or any(view.get("gone") for view in views),
 )

@@ -20,6 +20,7 @@ import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.fake.MemoryDisk;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -261,6 +262,55 @@ class VouchingTest {
         "the range is served",
         5_000,
         () -> cluster.groups().stream().anyMatch(group -> group.group() == range.group()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLastNodeHasATimeForTheRangeThatGoesOnAloneButDropsNoRecords(boolean restarts) {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode survivor = goOnAloneAsTheLastNode(cluster);
+    if (restarts) {
+      survivor.kill();
+      survivor.start();
+    }
+
+    cluster.await("it may stamp", 20_000, () -> survivor.agreedClock().mayStampBy());
+    assertThat(survivor.agreedClock().mayForgetBy()).isFalse();
+  }
+
+  @Test
+  void anOnlyVoterGivesUpItsTimeOnceAnotherClockObjects() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode survivor = goOnAloneAsTheLastNode(cluster);
+    cluster.await("it may stamp", 20_000, () -> survivor.agreedClock().mayStampBy());
+    survivor.skewMillis += 60_000;
+    survivor.bootNanos += 60_000_000_000L;
+    cluster.run(10_000);
+    assertThat(survivor.agreedClock().mayStampBy()).isFalse();
+
+    cluster.node("n3").start();
+
+    for (int step = 0; step < 30; step++) {
+      cluster.run(1_000);
+      assertThat(survivor.agreedClock().mayStampBy()).isFalse();
+    }
+  }
+
+  private static TestNode goOnAloneAsTheLastNode(TestCluster cluster) {
+    List<TestNode> pair =
+        cluster.nodes.subList(0, 2).stream().sorted(Comparator.comparing(TestNode::id)).toList();
+    TestNode survivor = pair.getFirst();
+    cluster.nodes.forEach(node -> node.latestStampMs = cluster.wallMillis());
+    List<Long> ranges = List.of(0L, pair.getLast().cluster.replicas().led().getLast().group());
+    ranges.forEach(range -> shrinkTo(cluster, range, pair));
+    cluster.node("n3").kill();
+    pair.getLast().kill();
+    cluster.run(5_000);
+    for (long range : ranges) {
+      cluster.admin(survivor, new VouchAlone(survivor.name, range), Vouched.class);
+      cluster.run(2_000);
+    }
+    return survivor;
   }
 
   @Test

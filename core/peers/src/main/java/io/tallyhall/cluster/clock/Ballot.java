@@ -137,8 +137,9 @@ final class Ballot {
         && (voters.machines(support) > voters.machines(against) || !witnessARange(against));
   }
 
+  /** An only voter is most of its range, but one clock outweighs no other. */
   private boolean witnessARange(Set<String> nodes) {
-    return nodes.size() > 1 && voters.witnessARange().test(nodes);
+    return (nodes.size() > 1 || nodes.equals(votes.keySet())) && voters.witnessARange().test(nodes);
   }
 
   /** Otherwise all who keep it may have leapt together. */
