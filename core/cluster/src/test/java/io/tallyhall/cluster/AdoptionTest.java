@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdoptionTest {
   private final TestCluster cluster = TestCluster.ready(3);
@@ -61,6 +63,33 @@ class AdoptionTest {
     List<AdminReply> replies = new ArrayList<>();
     cluster.node("n3").cluster.admin(new AdminRequest.ReadStatus(), replies::add);
     assertThat(replies).singleElement().asString().contains("older than an adoption", "empty it");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAdoptedFolderThatMovesAgainIsNotCalledTheOlderOne(boolean peerHasAnotherAdoption) {
+    cluster.run(2_000);
+    cluster.nodes.forEach(TestNode::kill);
+    TestNode peer = cluster.node("n3");
+    MemoryDisk leftBehind = peer.disk.copy();
+    cluster.nodes.forEach(node -> node.adoptAs("move"));
+    cluster.startAll().run(2_000);
+    cluster.nodes.forEach(TestNode::kill);
+    peer.disk = leftBehind;
+    if (peerHasAnotherAdoption) {
+      peer.adoptAs("trial");
+      peer.adoptAs("second-trial");
+    }
+    TestNode moved = cluster.node("n1");
+    cluster.aliases.put(moved.address, "n1-moved:1");
+    moved.address = "n1-moved:1";
+    peer.start();
+    moved.start();
+    cluster.run(20_000);
+
+    List<AdminReply> replies = new ArrayList<>();
+    moved.cluster.admin(new AdminRequest.ReadStatus(), replies::add);
+    assertThat(replies).singleElement().asString().contains("has moved").doesNotContain("empty it");
   }
 
   @Test

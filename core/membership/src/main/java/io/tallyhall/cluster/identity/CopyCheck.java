@@ -2,6 +2,7 @@ package io.tallyhall.cluster.identity;
 
 import io.tallyhall.cluster.identity.RollCall.Answer;
 import io.tallyhall.cluster.identity.RollCall.Standing;
+import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
@@ -112,6 +113,11 @@ final class CopyCheck {
 
   long cluster() {
     return cluster;
+  }
+
+  List<String> adoptions() {
+    JoinResponse admission = file.content().admission();
+    return admission == null ? List.of() : admission.adoptions();
   }
 
   /** Enters the cluster, at once if the node is in its place. */
@@ -310,8 +316,11 @@ final class CopyCheck {
         otherAnswered(answer);
       }
     } else if (answer.cluster() == cluster) {
+      adoptedPeer = there.name().equals(adoptedPeer) ? null : adoptedPeer;
       hearWitness(address, answer);
-    } else if (book.member(there.id()) != null && answer.standing() == Standing.MEMBER) {
+    } else if (book.member(there.id()) != null
+        && answer.standing() == Standing.MEMBER
+        && answer.isAdoptedSince(adoptions())) {
       adoptedPeer = there.name();
     }
   }

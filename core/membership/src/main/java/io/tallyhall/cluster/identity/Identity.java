@@ -210,6 +210,7 @@ public final class Identity {
         book.members(question.ids()),
         copyCheck.move(),
         asksAboutItself ? staying.groupsOf(asker.id()) : List.of(),
-        peerMoves.hearsRivalOf(asker));
+        peerMoves.hearsRivalOf(asker),
+        copyCheck.adoptions());
   }
 }

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.identity;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
@@ -27,6 +28,7 @@ final class RollCall {
    * @param askersGroups if the asker asked about itself, the voters of each group here in which it
    *     votes
    * @param hearsRival it hears the asker's identity at another address
+   * @param adoptions the names of those that have led to its cluster; empty from release 0.6.0
    */
   record Answer(
       long cluster,
@@ -35,7 +37,14 @@ final class RollCall {
       List<Member> known,
       @Nullable Move move,
       List<List<Long>> askersGroups,
-      boolean hearsRival) {
+      boolean hearsRival,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> adoptions) {
+    /** Whether its cluster came from one that has had only those adoptions. */
+    boolean isAdoptedSince(List<String> earlier) {
+      return adoptions.size() > earlier.size()
+          && adoptions.subList(0, earlier.size()).equals(earlier);
+    }
+
     boolean isFromASettledMember() {
       return standing == Standing.MEMBER && move == null;
     }
