@@ -139,7 +139,7 @@ final class FolderCopies {
         // Only a node that asks for it, since a vouch also ends other waits.
         if (advises(machine, "tallyhall vouch")) {
           world.reached("a move needed a vouch");
-          cluster.vouches().noteOne();
+          machine.replicas().forEach(replica -> cluster.vouches().noteOneFor(replica.group()));
           operator.ask(machine, new AdminRequest.Vouch(machine.name()), _ -> {});
         }
       }

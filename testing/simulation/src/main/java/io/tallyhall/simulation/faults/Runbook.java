@@ -98,7 +98,7 @@ final class Runbook {
       }
       return;
     }
-    vouches.noteOne();
+    vouches.noteOneFor(wait.range());
     call(
         through,
         advice.alone()

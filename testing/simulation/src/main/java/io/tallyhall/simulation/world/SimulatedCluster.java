@@ -65,7 +65,8 @@ public final class SimulatedCluster {
   public SimulatedCluster(World world, int founders, int replicas, long latencyNanos, Tuner tuner) {
     this.world = world;
     rangeMessages = new RangeMessages(world);
-    vouches = new HarmlessVouches(world);
+    vouches =
+        new HarmlessVouches(world, () -> machines.stream().flatMap(it -> it.replicas().stream()));
     this.network = new SimulatedNetwork(world, latencyNanos);
     this.founders = founders;
     this.replicas = replicas;
@@ -393,6 +394,7 @@ public final class SimulatedCluster {
           @Override
           public void changed(ReplicaView replica) {
             machine.replicaChanged(lane, replica);
+            vouches.changed(replica);
             if (!machine.isFromATrial()) {
               forkCheck.check(new LaneAddress(machine.name(), lane).toString(), replica);
               if (hasLanes) {
