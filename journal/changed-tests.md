@@ -562,7 +562,7 @@ Models that had not made these changes read them, and gave these verdicts.
 | `ReplacedSoftLimitTest` | It expected a plain grant to be lost | As strict |
 | The clients' lists of refusals after doubt | They became one table | As strict |
 | `DiskLoss`, `BorrowedBugsTest` | Half of the lost disks are one lane's folder. One borrowed bug runs without marks of loss, to keep its trigger | As strict |
-| `HarmlessVouches` | After any `vouch`, simulated callers take a mark's `too_old` for `busy`, and resend with a later time | **Looser.** It hides a mark on the wrong range, and the known issue of a harmless `vouch` |
+| `HarmlessVouches` | After any `vouch`, simulated callers take a mark's `too_old` for `busy`, and resend with a later time | **Looser.** It hid a mark on the wrong range. It now excuses only the refused key, in a range that was vouched for or merged with one. It still hides the known issue of a harmless `vouch` |
 | The simulation's `Restoration` | It accepts that a cluster with early callers refuses a restore | **Looser.** It does not check that a caller was answered |
 | `RestoredCustomersTest` | This new test leaves out customers with no logged line, periods before the first logged work, and empty rows | **Looser** than its first version |
 | `RestoreSignUpsTest` | A denied first call now expects a refusal, where it expected an exact restore | **Looser.** It asserts a known issue |
@@ -680,7 +680,7 @@ Each of the eleven deleted cases has a test in its place, though `restore-lowers
 Of the 34 scripts in `testing/fixed-faults`, these differ from their originals in more than the set-up or a stricter verdict:
 
 - `replica-never-rebuilt` **has lost its trigger**. Its holds are many small pieces, and the fault was one large piece. `LargeStateTest` still has that.
-- `both-go-on-alone` **no longer demands a range with two voters**, so it can pass without its trigger.
+- `both-go-on-alone` did not demand that either side decides, which hid [a stall](bugs/last-node-has-no-time.md). It now demands a range with two voters, a workspace in such a range, and decisions on one side.
 - `copies-while-originals-stopped` and `displaced-original-of-two` accept a copy that never gets ready, and nobody adopts it. They no longer test an original beside a copy that has taken over.
 - `third-node-believes-its-wrong-clock` replaces a third node, and no longer grows a cluster from one or two.
 - `restore-bills-overage-after-plan-change` accepts guesses, but demands the same bill.

@@ -40,7 +40,7 @@ A time *stands* if a majority supports it, some node has kept it, and some time 
 | A node with no replicas has no peers, and would be its own majority. | It borrows voters from the directory's sample, or the directory's own. |
 | Peers pass on what they were told, and an error feeds itself. | A time of day must show it, and each count moves it to the median of those. |
 
-A node that is a group's only voter, and has fewer than two peers, goes by its own two clocks.
+A node that is a group's only voter, and has fewer than two peers, goes by its own two clocks. With more peers it [does so](bugs/last-node-has-no-time.md) only while it hears none of them, and drops no record.
 
 ## Steps of most clocks
 

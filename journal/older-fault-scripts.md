@@ -10,7 +10,7 @@ Each result is from one run on `155b9780`, on three cores of a very busy machine
 | Script | Change | Result |
 |---|---|---|
 | `all-logs-damaged-goes-on` | One lane. Frames are padded now, so it zeroes the last frame's sector without waiting for one that ends amid a sector | The cluster waits, and decides nothing again |
-| `both-go-on-alone` | The pairs come from a repair whose learner dies, since a pair no longer grows. A vouch must be accepted, and on one side only | One side went on, and no key was decided twice. That side [decides nothing](#a-lead) |
+| `both-go-on-alone` | The pairs come from a repair whose learner dies, since a pair no longer grows. A vouch must be accepted, and on one side only | One side went on, and no key was decided twice. That side decided nothing, which is [now fixed](bugs/last-node-has-no-time.md) |
 | `calls-forwarded-to-other-cluster` | `restore --single` into an empty node | 480 of 480 charges kept, and no key decided twice |
 | `java-client-follows-address-to-other-cluster` | The same | 240 of 240 kept, and 24 of 24 replayed |
 | `copies-while-originals-stopped` | The copies are adopted | No original is ready, and no key is decided twice |
@@ -59,10 +59,6 @@ Each result is from one run on `155b9780`, on three cores of a very busy machine
 
 - Removing a dead third node leaves it a voter, so the first draft of `both-go-on-alone` had no pair. In the second the directory was no pair, so no vouch was advised. Both exited 0, and the copy now refuses such a run.
 - Without `adopt`, the copies of `copies-while-originals-stopped` never decide, so only the originals did.
-
-## A lead
-
-In `both-go-on-alone`, the vouch is accepted for the directory and three ranges. For the 30 s that were watched, those ranges then waited for an agreed time, since no other node's clock could be heard. They did not decide after the other node's removal either. No answer was wrong.
 
 ## No verdict
 

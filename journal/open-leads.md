@@ -12,7 +12,6 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 - After a node has dropped over 65,536 replicas and rebooted, two old disks may revive a range that has ended. ([story](bugs/old-disks-revive-a-forgotten-range.md))
 - A trial's folder may pass for a real one if the trial ran on 0.5.0, or if a merged range has forgotten its signatures. ([story](bugs/trial-folder-after-a-merge.md))
 - In seed 20762 of `be33916d` with `--lanes 0.4`, two nodes that were not its rivals gave one lane of a trial's folder a range, while its other lanes had rivals. No key of the trial was seen to count.
-- An adopted folder that moves again, and meets a node of its former cluster, may be told that it is the older one.
 - A split or merge under 0.6.0 may lose the mark of a `vouch` from during the upgrade.
 - Beside a trial that replaced disks, `status` may advise putting back the wrong disk. ([story](bugs/salvage-takes-trial-that-replaced-disks.md))
 - A pair that goes back to 0.5.0 and grows there has no guard against its old disks. ([story](single-or-replicated.md))
@@ -98,7 +97,7 @@ Each may have a fix that nobody has tried. The [other warnings](weaker-promises.
 - `BenchTest` failed twice on overloaded cores, and neither failure was traced.
 - `RestoreDifferentialTest` lets a restore with whole logs name limits as undetermined. ([story](changed-tests.md))
 - Seven simulated splits in ten are taken back within 4 s. ([story](changed-tests.md#the-audits-made-strict-again))
-- After a `vouch`, simulated callers resend a `too_old` key with a later date, so the simulation cannot see one that is refused wrongly.
+- After a `vouch` for a range, simulated callers resend its `too_old` keys with a later date. So only `OldFolderTest` checks where the span of refused keys ends.
 - `RestoredCustomersTest` skips the `limit` of closed, empty rows, and the periods between a denied first call and the first work. Nine of 5,000 fresh workspaces fail it. ([story](restore-replay.md#measured))
 - A restore's use of `PartyRefunds` has no test of its own.
 - Two runs of 67 nodes with relays gave no verdict on this release, since four cores were too few. The audit of a `retry-storm` run on those cores was incomplete too.

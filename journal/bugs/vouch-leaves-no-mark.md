@@ -18,6 +18,6 @@ Work that begins while the range waits for its operator is thus still billed.
 
 **Cost.** After a harmless vouch, keys that were first sent before the span's end and never decided get `too_old` too. A key without `first_sent_at` is still taken for new.
 
-**Changed test.** The simulation's vouches lose nothing, and its audits follow every key to a decision. So its callers now resend a key that got this refusal with a later `first_sent_at` (`HarmlessVouches`). Any other early `too_old` is still a violation.
+**Changed test.** The simulation's vouches lose nothing, and its audits follow every key to a decision. So its callers now resend a key that got this refusal with a later `first_sent_at` (`HarmlessVouches`). That holds only in a range that was vouched for, or was merged with one. Any other early `too_old` is still a violation.
 
 **Test.** `OldFolderTest.afterAVouchAKeyThatMayBeLostIsNotDecidedAgain`.
