@@ -16,6 +16,16 @@ Nor is it ruled out: the control worked off its backlog, while the other's grew 
 On a quiet machine of 32 cores it did not happen, in three alternating pairs of 0.4.0 and cdd9a7ae: nothing was undecided, and the worst second's p99 was 84 to 94 ms against 77 to 111.
 Each run took about 530 s of CPU in 97 s, so the earlier runs, on four shared cores, were plain overload. Once denials begin, one node's I/O thread is 90% busy, so this load has little headroom over HTTP.
 
+## Three overloads in virtual time
+
+Three overloads were seen only in large benchmarks. Each now has a small test that is expected to fail. The tests show a likely cause, and nobody has confirmed that the benchmarks had no other.
+
+| Test | What it shows | Why it stays |
+|---|---|---|
+| `OverloadTest.afterAnOutageOfFiveSecondsANodeWithAFifthToSpareMeetsADeadlineOfFifteen` | After an outage of 5 s, the worst second's median wait was 12 s and its p99 was 25 s. | Callers pause between attempts, and a node can order only the calls that it has. To keep room for absent ones it would have to refuse new calls while it is idle. That was not tried. |
+| `BusySubjectsTest.andIfTheyDoNot` | Nodes with room for 8 calls carried 2,000 a second with keys that name their subjects. With other keys, 516 of 2,000 were undecided. | Such a key is bound in one range and decided in another, or a resend under another subject would be charged twice. |
+| `FairReadsTest.soIsOneBesideResendsThatDoNotSayHowOldTheyAre` | A read that comes after the flood is refused with it. | Until the disk has been read, a new key that passes a filter looks like an old one. A true `first_sent_at` tells them apart. |
+
 ## The drills
 
 `grow`, `split`, `hot` and `roll` miss their steps on one machine, as they do on 0.4.0. This is from reading them beside the placement code.

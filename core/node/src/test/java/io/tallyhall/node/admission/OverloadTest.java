@@ -8,6 +8,7 @@ import io.tallyhall.node.admission.RetryingCallers.Retry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 200 callers and one node, in virtual time. Rates are in calls a millisecond. */
 class OverloadTest {
@@ -65,6 +66,23 @@ class OverloadTest {
 
     assertThat(callers.lastLateMs() - stallEndMs).isLessThan(5_000);
     assertThat(node.refusedAtTheEdge + node.refusedInside).isLessThan(100_000);
+  }
+
+  /** If they were served in their order, no charge would wait much longer than the outage. */
+  @Test
+  @ExpectedToFail(
+      value = "new calls overtake those that pause between attempts",
+      withExceptions = AssertionError.class)
+  void afterAnOutageOfFiveSecondsANodeWithAFifthToSpareMeetsADeadlineOfFifteen() {
+    callers = callers(250, Retry.BACKOFF);
+    node.decisionsPerMs = 1.25;
+    run(2_000, 1);
+    runWith(Trouble.MOVING, 5_000, 1);
+    run(16_000, 1);
+    run(6_000, 0);
+
+    assertThat(callers.undecided()).isZero();
+    assertThat(callers.worstSecondMs(0.99)).isLessThan(15_000);
   }
 
   private RetryingCallers callers(long timeoutMs, Retry retry) {

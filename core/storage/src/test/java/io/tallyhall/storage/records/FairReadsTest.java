@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Workspace 1 resends more old keys than the disk can read. */
 class FairReadsTest {
@@ -18,6 +19,7 @@ class FairReadsTest {
   private static final int FLOOD = 10_000;
 
   private final TestStore node = new TestStore(1);
+  private boolean floodSaysItsAge = true;
   private int found;
   private int refused;
   private int needingTheDisk;
@@ -39,6 +41,24 @@ class FairReadsTest {
 
     assertThat(answers).containsExactly(record);
     assertThat(found).isLessThan(FLOOD / 10);
+  }
+
+  /** A new key that passes a filter by chance needs such a read. */
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells the key from the resends before it is read",
+      withExceptions = AssertionError.class)
+  void soIsOneBesideResendsThatDoNotSayHowOldTheyAre() throws IOException {
+    Position other = new Position(OLD.workspace(), 2, 2);
+    String record = node.put(other, node.now());
+    floodSaysItsAge = false;
+    flood();
+    List<String> answers = new ArrayList<>();
+
+    node.find(other, answers::add);
+    node.machine.workers().runAll();
+
+    assertThat(answers).containsExactly(record);
   }
 
   @Test
@@ -86,7 +106,7 @@ class FairReadsTest {
 
           @Override
           public boolean isOfAnOldKey() {
-            return true;
+            return floodSaysItsAge;
           }
         };
     for (int i = 0; i < FLOOD; i++) {

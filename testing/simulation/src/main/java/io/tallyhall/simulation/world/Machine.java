@@ -68,6 +68,8 @@ public final class Machine {
   /** For attempts under way in its next process, which otherwise may draw room for only two. */
   int leastRoom;
 
+  int mostRoom = Integer.MAX_VALUE;
+
   Machine(SimulatedCluster cluster, World world, String name, NodeSettings settings) {
     this.name = name;
     this.cluster = cluster;

@@ -69,7 +69,8 @@ public final class SimulatedProcess implements Clock {
     this.nanosOrigin = random.between(0, 1L << 50);
     // A few hundred requests must fill the room, and the callers' windows.
     int room = random.pickInt(2, 8, Admission.MOST_ROOM);
-    ofDecisions = new Admission(nanos(), Math.max(room, machine.leastRoom), () -> 0);
+    ofDecisions =
+        new Admission(nanos(), Math.clamp(room, machine.leastRoom, machine.mostRoom), () -> 0);
     ofOtherCalls = ofDecisions;
   }
 

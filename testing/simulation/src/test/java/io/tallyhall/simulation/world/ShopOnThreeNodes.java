@@ -34,6 +34,7 @@ abstract class ShopOnThreeNodes {
   SimulatedCluster cluster;
   SimulatedCaller caller;
   StorageSettings storage = Tuning.DEFAULTS.storage();
+  int room = Admission.MOST_ROOM;
   long patienceNanos = 10 * SECOND;
 
   /** For each allowed charge, how far its stamp was ahead of the true time of its answer. */
@@ -69,7 +70,7 @@ abstract class ShopOnThreeNodes {
                     usual.placement(),
                     UnaryOperator.identity(),
                     listener));
-    cluster.machines().forEach(machine -> machine.leastRoom = Admission.MOST_ROOM);
+    cluster.machines().forEach(machine -> machine.leastRoom = machine.mostRoom = room);
     cluster.machines().forEach(Machine::start);
     assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
     caller = new SimulatedCaller(world, cluster, new History());
