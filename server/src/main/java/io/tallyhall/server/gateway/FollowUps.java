@@ -12,13 +12,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finishes, on one I/O thread, the calls whose proxy has stopped waiting. */
 final class FollowUps {
   static final long PAUSE_MS = 1_000;
+
+  /** A call then makes way in memory for those that wait on disk. */
   static final long PATIENCE_MS = 3_600_000;
+
+  /** Half of the time that the cluster has to answer. */
+  private static final long RESEND_MS = 1_000;
 
   /** Under way for one workspace. A refund is costly, and follows a slow spell. */
   static final int WINDOW = 64;
@@ -54,6 +60,12 @@ final class FollowUps {
   /** Dates a call, which must not have been sent yet. */
   FollowUp take(Request.Decide call, @Nullable String unconfirmedToken) {
     return FollowUp.of(call, unconfirmedToken, backlog.nowMs());
+  }
+
+  /** An attempt that began just before its call's deadline would leave that call in doubt. */
+  BooleanSupplier resendsFromNow() {
+    long untilMs = cluster.monotonicMs() + RESEND_MS;
+    return () -> cluster.monotonicMs() < untilMs;
   }
 
   /**
@@ -123,7 +135,7 @@ final class FollowUps {
         answered(task, refusal);
       } else {
         task.awaitsAnswer = true;
-        cluster.send(followUp.request(), answer -> answered(task, answer));
+        cluster.send(followUp.request(), resendsFromNow(), answer -> answered(task, answer));
       }
     }
 

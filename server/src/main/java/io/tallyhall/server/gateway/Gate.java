@@ -89,7 +89,7 @@ public final class Gate {
         Runnable dropCopy = isRecord ? backlog.keepCopy(followUp) : () -> {};
         undecided.put(request, new Undecided(followUp, dropCopy));
       }
-      cluster.send(request, isRecord ? () -> true : callerWaits, done);
+      cluster.send(request, isRecord ? followUps.resendsFromNow() : callerWaits, done);
     } else {
       done.accept(CALLER_GONE);
     }
