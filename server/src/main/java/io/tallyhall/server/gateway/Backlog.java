@@ -88,11 +88,16 @@ public final class Backlog {
 
   /** Returns false if it had to give the call up. */
   boolean store(FollowUp followUp) {
-    if (unwritten.size() >= mostOpen) {
+    boolean isKept = offer(followUp);
+    if (!isKept) {
       abandon(followUp, "there is no room in memory or on disk");
-      return false;
     }
-    return unwritten.add(followUp);
+    return isKept;
+  }
+
+  /** Stores it if there is room. */
+  boolean offer(FollowUp followUp) {
+    return unwritten.size() < mostOpen && unwritten.add(followUp);
   }
 
   /** For one that takes memory already. */

@@ -125,13 +125,17 @@ final class FollowUps {
         // The next run would not know of this attempt.
         return;
       }
+      if (cluster.monotonicMs() > task.untilMs) {
+        task.followUp = task.followUp.resumedAt(backlog.nowMs());
+        if (backlog.offer(task.followUp)) {
+          end(task);
+          return;
+        }
+      }
       FollowUp followUp = task.followUp;
       String hash = followUp.unconfirmedToken();
       Answer refusal = hash == null ? null : accessOfHash.apply(hash).refuse(followUp.request());
-      if (cluster.monotonicMs() > task.untilMs) {
-        backlog.abandon(followUp, "no decision came in an hour");
-        end(task);
-      } else if (refusal != null) {
+      if (refusal != null) {
         answered(task, refusal);
       } else {
         task.awaitsAnswer = true;

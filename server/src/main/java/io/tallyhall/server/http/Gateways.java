@@ -64,7 +64,7 @@ public final class Gateways {
         backlog.refunded::sum);
     metrics.counter(
         "tallyhall_gateway_abandoned_total",
-        "Follow-ups that were refused, found no room, or got no decision in an hour",
+        "Follow-ups that were refused or found no room",
         backlog.abandoned::sum);
   }
 
