@@ -22,6 +22,7 @@ final class FollowUpFiles {
   private static final String BEGUN_SUFFIX = ".begun" + SUFFIX;
   private static final long MOST_BYTES = 1L << 30;
   private static final int BLOCK_BYTES = 4_096;
+  private static final long LEAST_FREE_BYTES = 1 << 20;
 
   /** With less free disk, a node decides no new key, and keeps the rest for settlements. */
   private static final long RESERVE_BYTES = StorageSettings.DEFAULT.reserveBytes();
@@ -53,21 +54,23 @@ final class FollowUpFiles {
   }
 
   void write(List<FollowUp> batch) throws IOException {
-    enter(write(batch, SUFFIX));
+    enter(write(batch, SUFFIX, isLastChance ? 0 : RESERVE_BYTES / 2));
   }
 
   /** For calls that this run is sending, so only a later run reads the file. */
   Path writeBegun(List<FollowUp> batch) throws IOException {
-    Path file = write(batch, BEGUN_SUFFIX);
+    // A kill would lose these calls, so they may take a quarter of even a nearly full disk's room.
+    long mostOfTheRest = LEAST_FREE_BYTES + 3 * bytes;
+    Path file = write(batch, BEGUN_SUFFIX, Math.min(mostOfTheRest, RESERVE_BYTES / 2));
     count(file);
     return file;
   }
 
-  private Path write(List<FollowUp> batch, String suffix) throws IOException {
+  private Path write(List<FollowUp> batch, String suffix, long leastFreeBytes) throws IOException {
     if (bytes >= MOST_BYTES) {
       throw new IOException(folder + " has reached its bound of 1 GiB");
     }
-    if (freeDiskBytes.getAsLong() < bytesToLeaveFree()) {
+    if (freeDiskBytes.getAsLong() < bytesToLeaveFree(leastFreeBytes)) {
       throw new IOException(folder + " may take no more of a disk that is nearly full");
     }
     return CheckedFiles.write(
@@ -78,11 +81,8 @@ final class FollowUpFiles {
    * The files may borrow a quarter of the reserve. Any more must leave room to decide their calls,
    * since nothing else makes them go.
    */
-  private long bytesToLeaveFree() {
-    if (bytes >= RESERVE_BYTES / 4) {
-      return 2 * RESERVE_BYTES;
-    }
-    return isLastChance ? 0 : RESERVE_BYTES / 2;
+  private long bytesToLeaveFree(long whileBorrowing) {
+    return bytes >= RESERVE_BYTES / 4 ? 2 * RESERVE_BYTES : whileBorrowing;
   }
 
   /** At a stop, calls can wait in memory no longer, so that quarter may be the disk's last. */
