@@ -3,10 +3,12 @@ package io.tallyhall.server.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhall.api.Request;
+import io.tallyhall.server.security.StoredToken;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,8 @@ public final class Backlog {
   public final LongAdder refunded = new LongAdder();
   public final LongAdder abandoned = new LongAdder();
 
+  final HonouredTokens honoured = new HonouredTokens();
+
   /** As many again may wait to be written. */
   private final long mostOpen;
 
@@ -63,6 +67,13 @@ public final class Backlog {
 
   public void noteClusterTime(long nowMs) {
     clock.set(nowMs);
+  }
+
+  /** For tokens that the node has honoured at that time of the cluster's, or later. */
+  public void noteTokens(Collection<StoredToken> current, long clusterMs) {
+    if (inMemory() > 0 || storedBytes > 0) {
+      honoured.note(current, clusterMs);
+    }
   }
 
   long nowMs() {

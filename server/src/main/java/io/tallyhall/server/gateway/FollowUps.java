@@ -134,7 +134,10 @@ final class FollowUps {
       }
       FollowUp followUp = task.followUp;
       String hash = followUp.unconfirmedToken();
-      Answer refusal = hash == null ? null : accessOfHash.apply(hash).refuse(followUp.request());
+      Answer refusal =
+          hash == null || backlog.honoured.haveAllowed(followUp)
+              ? null
+              : accessOfHash.apply(hash).refuse(followUp.request());
       if (refusal != null) {
         answered(task, refusal);
       } else {

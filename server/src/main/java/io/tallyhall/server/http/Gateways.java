@@ -89,7 +89,7 @@ public final class Gateways {
             () ->
                 node.readTime(
                     Runnable::run,
-                    nowMs -> Optional.ofNullable(nowMs).ifPresent(backlog::noteClusterTime)),
+                    nowMs -> Optional.ofNullable(nowMs).ifPresent(this::noteClusterTime)),
             0,
             CLOCK_EVERY_MS,
             TimeUnit.MILLISECONDS);
@@ -102,6 +102,13 @@ public final class Gateways {
             0,
             DISK_EVERY_MS,
             TimeUnit.MILLISECONDS);
+  }
+
+  private void noteClusterTime(long nowMs) {
+    backlog.noteClusterTime(nowMs);
+    if (tokens.areCurrent()) {
+      backlog.noteTokens(tokens.list(), nowMs);
+    }
   }
 
   private void resume(FollowUp stored, Runnable ended) {
