@@ -9,12 +9,15 @@ import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.server.gateway.GateCall.Kind;
 import io.tallyhall.server.security.Access;
+import io.tallyhall.server.security.Scope;
+import io.tallyhall.server.security.StoredToken;
 import io.tallyhall.server.security.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +177,18 @@ class GateTest {
   }
 
   @Test
+  void noAttemptOfARecordBeginsTooLateToBeAnswered() {
+    ask(Kind.RECORD, "acme", null);
+    for (int call = 0; call < 2; call++) {
+      BooleanSupplier isResent = cluster.unanswered.element().wanted();
+      assertThat(isResent.getAsBoolean()).isTrue();
+      cluster.pass(1_500);
+      assertThat(isResent.getAsBoolean()).isFalse();
+      cluster.answer(BUSY);
+    }
+  }
+
+  @Test
   void eachRecordOfARequestHasAKeyOfItsOwn() {
     for (String id : List.of("r1", "a/b", "r".repeat(255))) {
       assertThat(recordOf(id, ONE).key())
@@ -184,7 +199,7 @@ class GateTest {
   }
 
   @Test
-  void aWorkspacesFollowUpsTakeTurnsInAWindowForAnHour() throws IOException {
+  void aWorkspacesFollowUpsTakeTurnsInAWindowAndLeaveMemoryAfterAnHour() throws IOException {
     startNode(100 * HEAP_FOR_THREE);
     for (int i = 0; i <= FollowUps.WINDOW; i++) {
       gate.followUp(recordOf("r" + i, ONE), null);
@@ -201,7 +216,25 @@ class GateTest {
     refuseAll();
     cluster.pass(FollowUps.PATIENCE_MS);
     assertThat(backlog.open.sum()).isZero();
-    assertThat(backlog.abandoned.sum()).isEqualTo(FollowUps.WINDOW + 2);
+    assertThat(answerAll()).hasSize(FollowUps.WINDOW + 2);
+    assertThat(backlog.abandoned.sum()).isZero();
+  }
+
+  @Test
+  void aRecordThatCannotLeaveMemoryAfterAnHourGoesOnAndSaysHowOldItIs() {
+    freeDiskBytes = 0;
+    for (int i = 0; i < 6; i++) {
+      gate.followUp(recordOf("r" + i, ONE), null);
+    }
+    refuseAll();
+    backlog.noteClusterTime(System.currentTimeMillis() + DAY_MS);
+    cluster.pass(DAY_MS);
+
+    assertThat(cluster.unanswered)
+        .hasSize(3)
+        .allMatch(sent -> ((Decide) sent.request()).firstSentAtMs() > 0);
+    freeDiskBytes = Long.MAX_VALUE;
+    assertThat(answerAll()).hasSize(6);
   }
 
   private void refuseAll() {
@@ -444,6 +477,27 @@ class GateTest {
   }
 
   @Test
+  void aKillWithinThatHalfLeavesTheirCopies() throws IOException {
+    freeDiskBytes = 100 << 20;
+    Decide record = recordAnswered(BUSY, BUSY);
+    killAfterAFlush();
+
+    assertThat(answerAll()).containsExactly(record.key());
+  }
+
+  @Test
+  void spareCopiesLeaveMostOfWhatADiskHasLeft() throws IOException {
+    startNode(100 * HEAP_FOR_THREE);
+    freeDiskBytes = 2 << 20;
+    for (int i = 0; i < 150; i++) {
+      gate.followUp(recordOf("r" + i, ONE), null);
+      backlog.flush();
+    }
+
+    assertThat(backlog.storedBytes()).isBetween(1L, freeDiskBytes / 4);
+  }
+
+  @Test
   void aRecordWaitsUntilItsTokenIsOutOfDoubt() throws IOException {
     gate.followUp(recordOf("r1", ONE), "hash");
     gate.stop();
@@ -453,6 +507,23 @@ class GateTest {
     cluster.pass(FollowUps.PAUSE_MS);
 
     assertThat(answerAll()).containsExactly(recordOf("r1", ONE).key());
+  }
+
+  @Test
+  void aRevocationUndoesOnlyTheRecordsThatCameAfterItsTokenWasLastHonoured() {
+    long nowMs = System.currentTimeMillis();
+    for (int i = 0; i < 5; i++) {
+      gate.followUp(recordOf("before" + i, ONE), "hash");
+    }
+    var granted = new Access.Granted(List.of(Scope.DECIDE), null);
+    backlog.noteTokens(List.of(new StoredToken("proxy", "hash", granted)), nowMs + DAY_MS);
+    backlog.noteClusterTime(nowMs + DAY_MS + 1);
+    gate.followUp(recordOf("after", ONE), "hash");
+    access = new Access.None(new Answer.Refused(Status.UNAUTHORIZED, ""));
+    cluster.pass(FollowUps.PAUSE_MS);
+
+    assertThat(answerAll()).hasSize(5).allMatch(key -> key.contains("before"));
+    assertThat(backlog.abandoned.sum()).isEqualTo(1);
   }
 
   @Test

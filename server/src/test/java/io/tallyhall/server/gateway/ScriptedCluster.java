@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /** A cluster whose answers and time the test gives. */
 final class ScriptedCluster implements ClusterLink {
-  record Sent(Request request, Consumer<Answer> answered) {}
+  record Sent(Request request, BooleanSupplier wanted, Consumer<Answer> answered) {}
 
   private record Task(long atMs, Runnable action) {}
 
@@ -22,7 +22,7 @@ final class ScriptedCluster implements ClusterLink {
 
   @Override
   public void send(Request request, BooleanSupplier wanted, Consumer<Answer> answered) {
-    unanswered.add(new Sent(request, answered));
+    unanswered.add(new Sent(request, wanted, answered));
   }
 
   @Override
