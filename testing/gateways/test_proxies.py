@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import hashlib
+import itertools
 import json
 import select
 import threading
@@ -236,6 +237,27 @@ def test_nginx_withdraws_a_charge_that_frozen_nodes_make_later(cluster: Cluster)
         gate.socket = cluster.as_a_node().wrap_socket(gate.socket, server_side=True)
         edits = {f"10.0.0.{node}:7400": f"127.0.0.1:{gate.server_port}" for node in (1, 2, 3)}
         with proxy("nginx.conf", cluster, "acme", {**edits, "timeout 3s": "timeout 20ms"}):
+            assert ask("ann").code == 503
+    assert withdrawn.is_set()
+
+
+def test_nginx_takes_a_withdrawal_past_a_node_that_stays_frozen(cluster: Cluster) -> None:
+    tries, withdrawn = itertools.count(), threading.Event()
+
+    class AwakeOnlyForLaterTries(BaseHTTPRequestHandler):
+        def do_HEAD(self) -> None:
+            if "unserved=true" in self.path and next(tries) >= 20:
+                withdrawn.set()
+                self.send_response(202)
+                self.end_headers()
+            else:
+                select.select([self.connection], [], [], 90)
+
+    with serving(AwakeOnlyForLaterTries) as gate:
+        gate.socket = cluster.as_a_node().wrap_socket(gate.socket, server_side=True)
+        edits = {f"10.0.0.{node}:7400": f"127.0.0.1:{gate.server_port}" for node in (1, 2, 3)}
+        edits |= {f"read_timeout {seconds}s": "read_timeout 20ms" for seconds in (3, 10)}
+        with proxy("nginx.conf", cluster, "acme", edits):
             assert ask("ann").code == 503
     assert withdrawn.is_set()
 
