@@ -81,18 +81,8 @@ for (const [how, leave] of Object.entries(LEAVINGS)) {
 
 test("grants once if a top-up is entered again at another address", async () => {
   await visit("elsewhere");
-  await page.route("**/limits/tokens/grants", async (route) => {
-    if (route.request().method() !== "POST") return route.continue();
-    await route.fetch();
-    await route.abort();
-  });
-  await reviewGrant("500");
-  await press("Confirm");
-  await see("It is not known whether");
-  await page.unrouteAll({ behavior: "wait" });
-  // All that differs at another address.
-  await page.evaluate(() => localStorage.clear());
-  await page.reload();
+  await loseGrant("500", { arrives: true });
+  await moveTo({});
 
   await reviewGrant("500");
   await press("Confirm");
@@ -103,6 +93,68 @@ test("grants once if a top-up is entered again at another address", async () => 
   await see(/Granted 500\./);
   assert.equal(await granted("elsewhere"), 1_000);
 });
+
+async function loseGrant(amount, { arrives }) {
+  await page.route("**/limits/tokens/grants", async (route) => {
+    if (route.request().method() !== "POST") return route.continue();
+    if (arrives) await route.fetch();
+    await route.abort();
+  });
+  await reviewGrant(amount);
+  await press("Confirm");
+  await see("It is not known whether");
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+/** Its storage is all that differs at another address. Returns the one that it leaves. */
+async function moveTo(storage) {
+  const left = await page.evaluate((next) => {
+    const before = { ...localStorage };
+    localStorage.clear();
+    Object.assign(localStorage, next);
+    return before;
+  }, storage);
+  await page.reload();
+  return left;
+}
+
+test("asks at another address even if the first top-up is spent", async () => {
+  await visit("spent");
+  await api("POST", "record", { workspace: "spent", key: "job", amounts: { tokens: 100_800 } });
+  await loseGrant("500", { arrives: true });
+  await moveTo({});
+
+  await reviewGrant("500");
+  await press("Confirm");
+  await see(/granted 500\./i);
+  assert.equal(await granted("spent"), 500);
+});
+
+for (const days of [0, 1]) {
+  test(`settles no grant that was made at another address ${days} days on`, async () => {
+    const workspace = `settling-${days}`;
+    await visit(workspace);
+    await page.evaluate((back) => {
+      const then = Date.now() - back * 86_400_000;
+      Date.now = () => then;
+    }, days);
+    await loseGrant("500", { arrives: false });
+    const first = await moveTo({});
+    await reviewGrant("500");
+    await press("Confirm");
+    await see("Granted 500.");
+
+    const sentNow = ([name, text]) => [
+      name,
+      text.replace(/"sentAt":\d+/, `"sentAt":${Date.now()}`),
+    ];
+    await moveTo(Object.fromEntries(Object.entries(first).map(sentNow)));
+    await reviewGrant("70");
+    await press("Confirm");
+    await see(/granted 500\./i);
+    assert.equal(await granted(workspace), 500);
+  });
+}
 
 test("lets an unanswered grant be forgotten, and never resends one of yesterday", async () => {
   await visit("forgetting");

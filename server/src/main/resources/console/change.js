@@ -1,14 +1,7 @@
 /** The dialog through which every change is made: fill in, review, confirm. */
 import { call, Undecided } from "./api.js";
-import {
-  forget,
-  KEY_PREFIX,
-  markSeen,
-  mayResend,
-  remember,
-  unansweredAt,
-  unseenTwins,
-} from "./unanswered.js";
+import { KEY_PREFIX, keysFor } from "./grant-keys.js";
+import { forget, markSeen, mayResend, remember, unansweredAt, unseen } from "./unanswered.js";
 import { count, element, heading, instant, note, verdict } from "./widgets.js";
 
 /** @typedef {{summary: string, effect: string, method: string, path: string, body?: any, addsUp?: boolean, done: (answer: any) => string}} Change */
@@ -17,6 +10,8 @@ import { count, element, heading, instant, note, verdict } from "./widgets.js";
 
 const IN_DOUBT =
   "It is not known whether the change was made. Confirm again to find out; it cannot be made twice.";
+const SETTLED =
+  "The grant that you have just entered was not sent. If a colleague has meanwhile granted the same amount, that may have taken the place of your earlier grant.";
 
 // A dialog is for the customer whose page it was opened on.
 addEventListener("hashchange", () => document.querySelector("dialog")?.close());
@@ -53,7 +48,7 @@ export function amountIn(field) {
   return amount;
 }
 
-export function newKey() {
+function newKey() {
   const words = crypto.getRandomValues(new BigUint64Array(2));
   return `${KEY_PREFIX}${Array.from(words, (word) => word.toString(36)).join("")}`;
 }
@@ -143,19 +138,20 @@ async function open(prepare) {
     const kept = addsUp ? (earlier ?? { summary, path, body, sentAt: Date.now() }) : undefined;
     const send = sender(change, Boolean(earlier), kept);
     const leave = close();
-    let mayRepeatAnother = addsUp && !earlier;
+    let mayRepeatAnother = addsUp;
     /** @returns {Promise<void>} */
     const confirm = async () => {
       leave.textContent = "Close";
       if (mayRepeatAnother) {
-        const { grants = [] } = await call(path, { tolerated: ["not_found"] });
-        const twins = unseenTwins(body, grants);
+        const { made, next } = await keysFor(path, body.amount);
+        body.key ||= next;
+        const twins = made.includes(body.key) ? [] : unseen(path, made);
         mayRepeatAnother = false;
         if (twins.length > 0) {
-          show([heading(title), ...twinWarning(twins, body.amount)], leave, [
+          show([heading(title), ...twinWarning(twins, body.amount, earlier)], leave, [
             "Grant it again",
             () => {
-              markSeen(twins);
+              markSeen(path, twins);
               return confirm();
             },
           ]);
@@ -165,10 +161,9 @@ async function open(prepare) {
       const result = verdict(change.done(await send()));
       if (kept && dialog.open) {
         forget(kept);
-        markSeen([body.key]);
+        markSeen(path, [body.key]);
       }
-      const rest = earlier ? [note("The grant that you have just entered was not sent.")] : [];
-      show([heading(title), result, ...rest], close("Close"));
+      show([heading(title), result, ...(earlier ? [note(SETTLED)] : [])], close("Close"));
     };
     show([heading(title), ...question], leave, ["Confirm", confirm]);
   }
@@ -195,12 +190,16 @@ async function open(prepare) {
 /**
  * @param {string[]} keys
  * @param {number} amount
+ * @param {Unanswered} [earlier] the grant that is being settled
  */
-function twinWarning(keys, amount) {
+function twinWarning(keys, amount, earlier) {
+  const own = earlier
+    ? "Your earlier grant was not sent again. If it is the same one, enter your new grant and choose “Forget it”."
+    : "Your grant has not been sent.";
   return [
     element("p", { className: "warning" }, `A console has already granted ${count(amount)}.`),
     note(
-      `That was in another browser or at another address, under the key “${keys.at(-1)}”. Your grant has not been sent.`,
+      `That was in another browser or at another address, under the key “${keys.at(-1)}”. ${own}`,
     ),
   ];
 }

@@ -1,5 +1,5 @@
 /**
- * Keeps in the browser each grant whose answer nobody has seen. A new dialog makes a new key, so
+ * Keeps in the browser each grant whose answer nobody has seen. A new dialog takes a new key, so
  * entering such a grant again would make it twice.
  */
 
@@ -8,8 +8,6 @@
 /** Keys are remembered for a day at least. */
 const RESENDABLE_MS = 23 * 3_600_000;
 const MOST_SEEN = 2_000;
-
-export const KEY_PREFIX = "console-";
 
 /** @param {string} path */
 const prefixOf = (path) => `unanswered ${path} `;
@@ -39,23 +37,23 @@ export function mayResend(grant) {
 }
 
 /** @returns {string[]} */
-const seenKeys = () => JSON.parse(localStorage.getItem("seen grants") ?? "[]");
+const seenGrants = () => JSON.parse(localStorage.getItem("seen grants") ?? "[]");
 
-/** @param {string[]} keys */
-export function markSeen(keys) {
-  localStorage.setItem("seen grants", JSON.stringify([...seenKeys(), ...keys].slice(-MOST_SEEN)));
+/**
+ * @param {string} path
+ * @param {string[]} keys
+ */
+export function markSeen(path, keys) {
+  const all = [...seenGrants(), ...keys.map((key) => `${path} ${key}`)];
+  localStorage.setItem("seen grants", JSON.stringify(all.slice(-MOST_SEEN)));
 }
 
 /**
- * Another browser, or this one at another address, may have lost the answer to the same grant.
- * @param {{key: string, amount: number}} grant
- * @param {{key: string, amount: number}[]} made the limit's grants
- * @returns {string[]} the keys of the console's grants of that amount that were not seen here
+ * Another browser, or this one at another address, may have lost the answers to these grants.
+ * @param {string} path
+ * @param {string[]} keys
  */
-export function unseenTwins(grant, made) {
-  const seen = new Set([grant.key, ...seenKeys()]);
-  return made
-    .filter(({ key, amount }) => amount === grant.amount && key.startsWith(KEY_PREFIX))
-    .map(({ key }) => key)
-    .filter((key) => !seen.has(key));
+export function unseen(path, keys) {
+  const seen = new Set(seenGrants());
+  return keys.filter((key) => !seen.has(`${path} ${key}`));
 }

@@ -1,6 +1,6 @@
 /** The changes that the console can make. Each gives its button. */
 import { call, pathOf } from "../api.js";
-import { amountField, amountIn, changeButton, newKey } from "../change.js";
+import { amountField, amountIn, changeButton } from "../change.js";
 import { withoutSpaces } from "../pasted.js";
 import { amounts, count, element, instant } from "../widgets.js";
 import { describeLimit } from "./limit-terms.js";
@@ -103,7 +103,7 @@ export function grantButton(workspace, name) {
       element("option", { value: "never" }, "Until it is spent"),
       element("option", { value: "day" }, "Until a day begins"),
     );
-    const key = element("input", { value: newKey(), required: true });
+    const key = element("input", { placeholder: "Optional" });
     const review = () => {
       if (amountIn(amount) === 0) {
         throw new Error("A grant must be at least 1.");
