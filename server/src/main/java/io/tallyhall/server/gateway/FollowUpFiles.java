@@ -9,15 +9,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A folder with a file for each batch of follow-ups. One thread at a time may use it. */
 final class FollowUpFiles {
+  /** A file with fewer takes the next batch too, or a trickle would use a block for each call. */
+  static final int FEW_CALLS = 128;
+
   private static final String SUFFIX = ".calls";
   private static final String BEGUN_SUFFIX = ".begun" + SUFFIX;
   private static final long MOST_BYTES = 1L << 30;
@@ -27,12 +32,17 @@ final class FollowUpFiles {
   /** With less free disk, a node decides no new key, and keeps the rest for settlements. */
   private static final long RESERVE_BYTES = StorageSettings.DEFAULT.reserveBytes();
 
+  private record Tail(String name, List<FollowUp> calls) {}
+
   private final Path folder;
   private final LongSupplier freeDiskBytes;
   private final Queue<Path> unread = new ArrayDeque<>();
 
   /** By the name that each file has once it is begun. */
   private final Map<Path, Long> sizes = new HashMap<>();
+
+  /** The newest unread file, while it has few calls. */
+  private @Nullable Tail tail;
 
   private long bytes;
   private boolean isLastChance;
@@ -43,7 +53,8 @@ final class FollowUpFiles {
     if (!Files.notExists(folder)) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + SUFFIX)) {
         for (Path file : files) {
-          enter(file);
+          count(file);
+          unread.add(file);
         }
       }
     }
@@ -53,28 +64,37 @@ final class FollowUpFiles {
     return bytes;
   }
 
-  void write(List<FollowUp> batch) throws IOException {
-    enter(write(batch, SUFFIX, isLastChance ? 0 : RESERVE_BYTES / 2));
+  void write(List<FollowUp> more) throws IOException {
+    Tail joined = tail;
+    var batch = new ArrayList<>(joined == null ? List.of() : joined.calls);
+    batch.addAll(more);
+    String name = joined == null ? UUID.randomUUID() + SUFFIX : joined.name;
+    Path file = write(batch, name, isLastChance ? 0 : RESERVE_BYTES / 2);
+    count(file);
+    if (joined == null) {
+      unread.add(file);
+    }
+    tail = batch.size() < FEW_CALLS ? new Tail(name, batch) : null;
   }
 
   /** For calls that this run is sending, so only a later run reads the file. */
   Path writeBegun(List<FollowUp> batch) throws IOException {
     // A kill would lose these calls, so they may take a quarter of even a nearly full disk's room.
     long mostOfTheRest = LEAST_FREE_BYTES + 3 * bytes;
-    Path file = write(batch, BEGUN_SUFFIX, Math.min(mostOfTheRest, RESERVE_BYTES / 2));
+    Path file =
+        write(batch, UUID.randomUUID() + BEGUN_SUFFIX, Math.min(mostOfTheRest, RESERVE_BYTES / 2));
     count(file);
     return file;
   }
 
-  private Path write(List<FollowUp> batch, String suffix, long leastFreeBytes) throws IOException {
+  private Path write(List<FollowUp> batch, String name, long leastFreeBytes) throws IOException {
     if (bytes >= MOST_BYTES) {
       throw new IOException(folder + " has reached its bound of 1 GiB");
     }
     if (freeDiskBytes.getAsLong() < bytesToLeaveFree(leastFreeBytes)) {
       throw new IOException(folder + " may take no more of a disk that is nearly full");
     }
-    return CheckedFiles.write(
-        folder, UUID.randomUUID() + suffix, new ByteWriter().list(batch, FollowUp::write));
+    return CheckedFiles.write(folder, name, new ByteWriter().list(batch, FollowUp::write));
   }
 
   /**
@@ -95,6 +115,7 @@ final class FollowUpFiles {
   }
 
   Path nextUnread() {
+    tail = null;
     return unread.remove();
   }
 
@@ -129,14 +150,9 @@ final class FollowUpFiles {
     sizes.remove(asBegun(file));
   }
 
-  private void enter(Path file) throws IOException {
-    count(file);
-    unread.add(file);
-  }
-
   private void count(Path file) throws IOException {
     long size = Files.size(file) + BLOCK_BYTES;
+    bytes += size - sizes.getOrDefault(asBegun(file), 0L);
     sizes.put(asBegun(file), size);
-    bytes += size;
   }
 }

@@ -2,6 +2,7 @@ package io.tallyhall.server.gateway;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,11 @@ final class SpareCopies {
   private final Set<Copy> unwritten = new LinkedHashSet<>();
 
   private final Set<Path> written = ConcurrentHashMap.newKeySet();
+
+  /** The calls of the newest file, if they are so few that the next file takes its place. */
+  private List<Copy> fewInNewest = List.of();
+
+  private Runnable dropNewest = () -> {};
 
   SpareCopies(FollowUpFiles files, Consumer<Path> deleteLater) {
     this.files = files;
@@ -45,10 +51,15 @@ final class SpareCopies {
       all = List.copyOf(unwritten);
     }
     for (int from = 0; from < all.size(); from += mostPerFile) {
-      List<Copy> batch = all.subList(from, Math.min(from + mostPerFile, all.size()));
+      var batch = new ArrayList<>(all.subList(from, Math.min(from + mostPerFile, all.size())));
+      fewInNewest.stream().filter(copy -> !copy.ended.isDone()).forEach(batch::add);
       Path file = files.writeBegun(batch.stream().map(Copy::followUp).toList());
       batch.forEach(this::strikeOff);
       written.add(file);
+      dropNewest.run();
+      boolean hasFew = batch.size() < FollowUpFiles.FEW_CALLS;
+      fewInNewest = hasFew ? batch : List.of();
+      dropNewest = hasFew ? () -> drop(file) : () -> {};
       var _ =
           CompletableFuture.allOf(
                   batch.stream().map(Copy::ended).toArray(CompletableFuture<?>[]::new))

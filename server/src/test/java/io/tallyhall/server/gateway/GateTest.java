@@ -469,6 +469,22 @@ class GateTest {
   }
 
   @Test
+  void aTrickleOfRecordsSharesItsFiles() throws IOException {
+    startNode(50 * HEAP_FOR_THREE);
+    List<String> keys = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      keys.add(recordOf("r" + i, ONE).key());
+      gate.followUp(recordOf("r" + i, ONE), null);
+      backlog.flush();
+    }
+    assertThat(backlog.storedBytes()).isLessThan(300 * 200);
+    killAfterAFlush();
+
+    assertThat(answerAll()).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(data.resolve(Backlog.FOLDER)).isDirectoryNotContaining("glob:**.calls*");
+  }
+
+  @Test
   void aStopStoresItsRecordsEvenWithinThatHalf() throws IOException {
     freeDiskBytes = 100 << 20;
     Decide record = recordAnswered(BUSY, BUSY);
