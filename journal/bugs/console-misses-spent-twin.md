@@ -1,0 +1,15 @@
+# The console still made a top-up twice at another address
+
+**Found by** a model that tested [the earlier fix](console-grants-twice-at-another-address.md) in Chromium.
+
+**How it showed.** In two ways, each of which granted 1,000 for 500. The first grant's answer was lost, and overage spent it at once. Or the first never arrived, was made at another address, and was later settled at its own.
+
+**Cause.** The list of grants leaves out those that are spent. Settling a grant did not look for a twin at all.
+
+**Fix.** A console's key is now the day, the amount and a count. So any console can look up today's and yesterday's grants of that amount, spent or not. Settling looks too. Two consoles that send the same top-up at once use one key.
+
+**Not chosen.** Listing spent grants needs a new request in the protocol.
+
+**Cost.** Two more reads, and one for each such grant. If a colleague grants the same amount on the day that your grant was lost on its way, settling yours finds theirs, and the console says that this may be so. A spent twin from before yesterday brings no question.
+
+**Tests.** "asks at another address even if the first top-up is spent" and the two "settles no grant" tests in `testing/console/support.test.js`.
