@@ -687,3 +687,5 @@ Of the 34 scripts in `testing/fixed-faults`, these differ from their originals i
 - `nginx-gate-bills-refused-users` stalls for 10 s, not 4 s, and four scripts about disks run with one lane.
 
 Two later changes have yet to be checked by another model. `LostIdentityTest` no longer counts `follow-ups/`, which every node now has, among the folders that were set aside. The reference's `Period.turnFinalUnlessWaiting` was changed together with the ledger.
+
+`GateTest` demanded that follow-ups be given up after an hour, which was [the fault](bugs/long-outage-drops-gateway-records.md). It now demands that they leave memory then, and are all billed. Another model has yet to check that.

@@ -11,6 +11,9 @@
 **Not chosen.** Ordered pods would never start, since no node is ready alone. A hook that asks `status` would need a token in the cluster.
 A `preStop` hook could wait for the earlier pods' ports without one. It cannot tell an upgrade from an uninstall or a stop of all nodes, which would then hang for the whole grace period. A pod also leaves its service before the hook runs. It was not built, since we have no kubelet to try it on.
 
+**Tried.** Under the API server and controller of Kubernetes 1.34, with processes for pods, the first pod's machine died just as the last pod was stopped. The controller stopped the second pod 21 s later. With the feature gate `MaxUnavailableStatefulSet` on, it had stopped no other after 70 s.
+So that gate is the fix, and only a cluster's operator can turn it on. The chart needs no change for it, since the API server then sets `maxUnavailable: 1` itself.
+
 **Cost.** Helm must be allowed to list pods. An upgrade that is meant to mend an unready pod may need `upgradeBesideUnreadyPod`.
 
 **Tests.** `test_an_upgrade_stops_no_pod_beside_an_unready_one` covers the rule, but not the look-up. `test_a_restart_waits_for_an_earlier_pod_that_has_died` is expected to fail.

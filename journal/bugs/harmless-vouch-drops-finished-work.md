@@ -2,7 +2,7 @@
 
 **Found by** a model that tested [a vouch's mark](vouch-leaves-no-mark.md). It is open, and no fix is possible for most such work.
 
-**How it showed.** After a power cut, one machine stayed dead, and the operator vouched for two sound folders. Records that were first sent during the outage were then refused. The same happens to [Envoy's stored records](vouch-drops-records-that-waited-on-disk.md) that had an attempt in doubt.
+**How it showed.** After a power cut, one machine stayed dead, and the operator vouched for two sound folders. Records that were first sent during the outage were then refused. The same happens to [Envoy's stored records](vouch-drops-records-that-waited-on-disk.md) that had an attempt in doubt, or whose node was killed.
 
 **Why no rule can take them.** Take a key that was first sent before B's last start, and two histories. In the first, it reached no node, and B rebooted on its own disk.
 In the second, A and B decided it while C was cut off, and B rebooted on a copy from before that. A is lost in both, and B and C have the same bytes and get the same calls.

@@ -8,7 +8,9 @@
 
 **Fix.** It is copied at the next flush, which comes every 50 ms. A withdrawal gets its 202 only after that flush, or after a second if the disk stalls.
 
-**What no node can fix.** Envoy never resends a record, so one that is still in a socket or on its way to the disk dies with the node.
+**What no node can fix.** Envoy never resends a record, so one that is still in a socket or on its way to the disk dies with the node. Writing each at once would only shorten the 50 ms: Envoy does nothing about a record that fails, so there is no moment at which a node could take it over safely.
+
+**A nearly full disk.** With under 128 MiB free, no copy was written, so a kill lost all. Copies may now take a quarter of whatever is left above 1 MiB (`aKillWithinThatHalfLeavesTheirCopies` and `spareCopiesLeaveMostOfWhatADiskHasLeft`).
 
 **Not chosen.** Copying undecided charges too would have the next run refund requests that were served.
 

@@ -15,7 +15,6 @@ QUICK = ["old-folders-of-moved-cluster"]
 RACES = {
     "slow-peer-election",
     "starved-follower-stalls-range",
-    "vouch-drops-records-that-waited-on-disk",
 }
 
 
