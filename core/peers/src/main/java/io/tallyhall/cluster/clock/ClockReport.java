@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param gapMillis the longest that its monotonic clock has passed unwatched, if that is over a
  *     second and no peers have borne it out since; otherwise 0
  * @param yourErrorMillis how far the receiver's time of day was ahead when it last said so
+ * @param mayLead it has the agreed time now; a node of release 0.6.0 never says so
  */
 public record ClockReport(
     long wallMillis,
     @Nullable Long carriedMillis,
     boolean kept,
     long gapMillis,
-    @Nullable Long yourErrorMillis) {
+    @Nullable Long yourErrorMillis,
+    boolean mayLead) {
   long carriedOrWallMillis() {
     return carriedMillis == null ? wallMillis : carriedMillis;
   }

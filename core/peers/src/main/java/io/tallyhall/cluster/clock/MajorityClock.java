@@ -200,7 +200,12 @@ public final class MajorityClock implements AgreedClock {
   public ClockReport reportTo(String node) {
     checkOwnClocks();
     return new ClockReport(
-        clock.wallMillis(), carriedMillis(), kept && !unchecked, gapMillis, errors.get(node));
+        clock.wallMillis(),
+        carriedMillis(),
+        kept && !unchecked,
+        gapMillis,
+        errors.get(node),
+        mayLeadBy());
   }
 
   /** Takes any report, of any age. Only this node's having slept makes one come from the future. */
@@ -251,6 +256,12 @@ public final class MajorityClock implements AgreedClock {
   public boolean hasVoteOf(String node) {
     Vote vote = votes.get(node);
     return vote != null && isLately(vote.heardMillis(), clock.monotonicMillis());
+  }
+
+  /** Whether that witness has lately said that it {@link #mayLeadBy may lead}. */
+  public boolean mayLead(String node) {
+    Vote vote = votes.get(node);
+    return vote != null && vote.mayLead() && hasVoteOf(node);
   }
 
   /**
@@ -413,7 +424,7 @@ public final class MajorityClock implements AgreedClock {
   private Vote ownVote(long now) {
     long wall = clock.wallMillis() - now;
     long carried = kept ? offset : wall - Objects.requireNonNullElse(errorBeforeRestart, 0L);
-    return new Vote(wall, carried, kept, gapMillis, now, now);
+    return new Vote(wall, carried, kept, false, gapMillis, now, now);
   }
 
   private @Nullable Long carriedMillis() {

@@ -7,7 +7,13 @@ package io.tallyhall.cluster.clock;
  *     heardMillis}
  */
 record Vote(
-    long wall, long carried, boolean kept, long gapMillis, long askedMillis, long heardMillis) {
+    long wall,
+    long carried,
+    boolean kept,
+    boolean mayLead,
+    long gapMillis,
+    long askedMillis,
+    long heardMillis) {
   static final long AGREEMENT_MILLIS = 500;
 
   static Vote of(ClockReport report, long askedMillis, long heardMillis) {
@@ -16,6 +22,7 @@ record Vote(
         report.wallMillis() - middle,
         report.carriedOrWallMillis() - middle,
         report.kept(),
+        report.mayLead(),
         report.gapMillis(),
         askedMillis,
         heardMillis);

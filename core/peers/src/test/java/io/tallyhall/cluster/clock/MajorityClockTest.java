@@ -193,7 +193,7 @@ class MajorityClockTest {
     for (int second = 0; second < 10; second++) {
       monotonicMillis += 1_000;
       long now = own.wallMillis();
-      var stepped = new ClockReport(now + 330 * day, now, true, 0, null);
+      var stepped = new ClockReport(now + 330 * day, now, true, 0, null, true);
       WITNESSES.forEach(witness -> vote(witness, stepped));
     }
 
@@ -238,6 +238,6 @@ class MajorityClockTest {
 
   private ClockReport report(long aheadMillis, boolean kept) {
     long millis = own.wallMillis() + aheadMillis;
-    return new ClockReport(millis, kept ? millis : null, kept, 0, null);
+    return new ClockReport(millis, kept ? millis : null, kept, 0, null, kept);
   }
 }

@@ -86,16 +86,21 @@ public final class LeadershipTransfer {
   }
 
   /**
-   * A node that lacks the time refuses everything, so it hands its ranges to followers. It keeps
-   * the directory, which needs no time, and whose next leader would not know who is down.
+   * A node that lacks the time refuses everything, so it hands its ranges to followers. The
+   * directory needs a time only for its repair, and its next leader would not know who is down, so
+   * it goes only to a follower that has one.
    */
   public void stepAsideUnless(boolean fit) {
     if (fit) {
       fitMillis = site.nowMillis();
     } else if (site.nowMillis() - fitMillis > UNFIT_DELAY_MILLIS) {
-      ledWithASuccessor().stream()
-          .filter(view -> view.group() != Groups.DIRECTORY)
-          .forEach(this::toAnyFollower);
+      for (ReplicaView view : ledWithASuccessor()) {
+        if (view.group() == Groups.DIRECTORY) {
+          site.host().transferLeadership(view.group(), id -> isOpen(id) && hasTheTime(id));
+        } else {
+          toAnyFollower(view);
+        }
+      }
     }
   }
 
@@ -127,6 +132,10 @@ public final class LeadershipTransfer {
   private boolean canLead(long id) {
     PeerLoads.MemberLoad peer = site.peerLoads().all().get(id);
     return peer != null && peer.load().canLead();
+  }
+
+  private boolean hasTheTime(long id) {
+    return site.agreedClock().mayLead(site.book().nodeAddressOf(id));
   }
 
   private boolean isOpen(long id) {
