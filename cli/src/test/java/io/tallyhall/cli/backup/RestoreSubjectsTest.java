@@ -32,6 +32,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreSubjectsTest {
   private static final Party ANN = Party.of("ann", "laptop");
@@ -151,6 +153,32 @@ class RestoreSubjectsTest {
     assertThat(figures(copy, ANN))
         .isEqualTo(figures(source, ANN))
         .containsExactly(100L, 100L, 0L, 430L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3, 5_000})
+  void aRecordLeavesRoomForAChargeWhoseAnswerCameLater(long laterMs) throws IOException {
+    source.ask(
+        new Request.PutLimit(
+            "acme", "pooled", LimitSpec.of("tokens", PeriodKind.YEAR), 100, null, 0));
+    rig.backUp(false);
+    source.pause(2_000);
+    WorkLine first = line("first", 30, Op.RECORD).by(ANN);
+    source.pause(1);
+    WorkLine second = line("second", 30, Op.RECORD).by(ANN);
+    source.pause(laterMs);
+    WorkLine charge = line("the rest", 60, Op.CHARGE).by(ANN);
+    MemoryAccess copy = restore(RestoreRig.billing(List.of(second, first, charge)));
+
+    assertThat(figures(copy, ANN)).containsExactly(100L, 100L, 0L, 20L);
+    assertThat(((Answer.Usage) copy.ask(new Request.ReadUsage("acme", null, false))).limits())
+        .filteredOn(row -> row.name().equals("pooled"))
+        .map(row -> List.of(row.limit(), row.used(), row.overage()))
+        .containsExactly(List.of(100L, 100L, 20L));
+    assertThat(Stream.of("first", "second"))
+        .map(key -> copy.ask(Request.Decide.record("acme", key, tokens(30)).by(ANN)))
+        .map(answer -> ((Answer.Committed) answer).shortfall().get("tokens"))
+        .containsExactly(0L, 20L);
   }
 
   @Test

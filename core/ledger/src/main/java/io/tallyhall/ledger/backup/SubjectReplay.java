@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.Answer;
@@ -89,20 +90,32 @@ final class SubjectReplay {
     NavigableSet<Long> changesMs =
         new TreeSet<>(history.timesOfChanges(Long.MIN_VALUE, Answer.NEVER));
     changes.forEach(change -> changesMs.add(change.timeMs));
+    NavigableSet<Long> newRoomMs = new TreeSet<>(changesMs);
+    refunds.forEach(refund -> newRoomMs.add(refund.timeMs));
+    Map<MergedBudget, NavigableSet<Long>> fittedMs = timesOfFittedWork(shiftMs);
     List<Step> steps = new ArrayList<>(changes);
+    List<Step> records = new ArrayList<>();
     List<Step> doubtful = new ArrayList<>();
-    for (Bill bill : bills) {
+    for (Bill bill : bills.stream().sorted(Comparator.comparingLong(Bill::timeMs)).toList()) {
       Limit limit = history.latest().limit(bill.budget.limit);
-      long timeMs = limit.wasLiveAt(bill.timeMs + shiftMs) ? bill.timeMs + shiftMs : bill.timeMs;
+      long timeMs = shifted(bill, shiftMs);
       boolean mayWait =
           limit.spec().keepsWork()
               && (bill.endsByMs > bill.timeMs
                   || (holdsLast && hadHolds && !LimitKind.ofOneCounter(limit.spec()).isSoft()));
+      // Lines are only roughly in order. What fitted with no new room since may have come first.
+      Long yieldsToMs =
+          limit.spec().keepsWork() && fittedMs.containsKey(bill.budget)
+              ? fittedMs
+                  .get(bill.budget)
+                  .lower(requireNonNullElse(newRoomMs.higher(timeMs), Answer.NEVER))
+              : null;
+      boolean yields = yieldsToMs != null && yieldsToMs >= timeMs;
       if (bill.covered > 0) {
         // The row has forgotten that hold, so other work would take its room.
         count(result, bill, bill.covered, bill.covered, timeMs, history.setAt(0));
       }
-      long atOnce = mayWait ? bill.fitted : bill.amount;
+      long atOnce = mayWait || yields ? bill.fitted : bill.amount;
       steps.add(
           new Step(
               timeMs,
@@ -114,7 +127,12 @@ final class SubjectReplay {
                       bill.fitted - bill.covered,
                       timeMs,
                       limits)));
-      if (atOnce < bill.amount) {
+      if (atOnce < bill.amount && !mayWait) {
+        records.add(
+            new Step(
+                requireNonNull(yieldsToMs),
+                (_, limits) -> count(result, bill, bill.amount - atOnce, 0, timeMs, limits)));
+      } else if (atOnce < bill.amount) {
         // It must not take the room of later work that is known to have fitted.
         long lastMs =
             bill.endsByMs > bill.timeMs ? bill.endsByMs : bill.timeMs + Work.LONGEST_HOLD_MS;
@@ -128,6 +146,7 @@ final class SubjectReplay {
                 endMs, (_, limits) -> count(result, bill, bill.amount - atOnce, 0, endMs, limits)));
       }
     }
+    steps.addAll(records);
     steps.addAll(doubtful);
     steps.addAll(refunds);
     steps.sort(Comparator.comparingLong(Step::timeMs));
@@ -141,6 +160,21 @@ final class SubjectReplay {
     }
     result.row.repay(history.latest(), Undecided.NOTHING);
     return result;
+  }
+
+  private long shifted(Bill bill, long shiftMs) {
+    Limit limit = history.latest().limit(bill.budget.limit);
+    return limit.wasLiveAt(bill.timeMs + shiftMs) ? bill.timeMs + shiftMs : bill.timeMs;
+  }
+
+  private Map<MergedBudget, NavigableSet<Long>> timesOfFittedWork(long shiftMs) {
+    Map<MergedBudget, NavigableSet<Long>> times = new HashMap<>();
+    for (Bill bill : bills) {
+      if (bill.fitted > bill.covered) {
+        times.computeIfAbsent(bill.budget, _ -> new TreeSet<>()).add(shifted(bill, shiftMs));
+      }
+    }
+    return times;
   }
 
   private void count(
