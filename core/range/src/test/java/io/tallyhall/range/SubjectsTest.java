@@ -330,6 +330,21 @@ class SubjectsTest {
   }
 
   @Test
+  void theSizeOfAReplacementThatCountedFromZeroRepaysNoOverage() {
+    status(Request.Decide.record(Rig.SHOP, "work", Rig.tokens(17)).by(ann));
+    LimitSpec moved = DAILY.withCalendar("UTC", 5_000L);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "each", moved, 20, null, 0).replacing());
+    assertThat(usage(ann).used()).isZero();
+    rig.pass(7_000);
+
+    rig.ask(new Request.PutLimit(Rig.SHOP, "each", DAILY, 12, null, 0).replacing());
+
+    assertThat(usage(ann))
+        .extracting(LimitUsage::limit, LimitUsage::used, LimitUsage::overage)
+        .containsExactly(12L, 12L, 5L);
+  }
+
+  @Test
   void anOverrideOutlastsANewAnchorButNotADeletion() {
     rig.ask(new SetOverride(Rig.SHOP, ann, "each", 50L, 0));
     var moved =
