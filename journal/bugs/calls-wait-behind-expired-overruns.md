@@ -1,13 +1,24 @@
-# Calls wait too long behind holds that have expired
+# Calls waited too long behind holds that had expired
 
-**Found by** a model that tested the new [order of holds](../due-order.md) on real processes. All three results are open, and none gave a wrong bill.
+**Found by** a model that tested the new [order of holds](../due-order.md) on real processes. Both stalls were caused by [the fix of a wrong bill](call-overtakes-expired-hold.md). Its third find has [a page of its own](due-change-waits-for-later-holds.md).
 
-| How it showed | Likely cause, from reading the code |
+| How it showed | Cause |
 |---|---|
-| A change of plan came due as the upgrade from 0.6.0 ended. Four of 32 split workspaces stopped deciding, and a restart of all nodes did not help. | A subject's holds wait for the change (`HoldTurns`), while home's settling of old credit waits for those holds (`DueChanges`). |
-| After a freeze of 31 s, 20,000 overrun streams held up a workspace with ample room for 18 and 35 s. It took 0.7 s on 0.6.0. | Every call waits behind the ends of those holds, and they are paced. |
-| While another range was away, one stream that had overrun by 1 made home refuse all charges, on other meters too. | The wait ignores the meter, and whether there is room for both. |
+| While another range was away, one stream that had overrun by 1 made home refuse all charges, on other meters too. | A range let nothing pass an overdue overrun of its own, whatever the meter and the room. |
+| After a freeze of 31 s, 20,000 overrun streams held up a workspace with ample room for 18 and 35 s. It took 0.7 s on 0.6.0. | Every call waited for those ends, and home took only 250 ms of them for each census. |
 
-The last two are regressions. We kept the fix that caused them, since the bug before it billed overage beside unspent credit. No fix has been tried yet.
+**Fix.** In a split workspace, a range's own overruns now count like those of any other range.
 
-**Cases.** `change-due-at-upgrade-stops-workspace`, `overran-streams-stop-split-workspace` and `one-stream-stops-range-while-another-is-away`, in `testing/known-issues/cases`.
+- A call on another meter goes ahead. A call on the same meter becomes a claim, which home judges by the room that it keeps for overruns (`HoldTurns.passesAnOverrun`).
+- Each batch of claims tells home its holder's overruns (`KnownOverruns`), so that room is kept before the claim is judged.
+- Ends keep no order while one source pays for them and for all overruns (`DueOrder.hasOnePayerFor`). That source is the size, or else the next grant if holds have pledged no other.
+
+**A wrong bill that this also fixed.** Only a complete census used to tell home of an overrun. While a third range was away, a charge elsewhere took the room of an expired stream whose own range was well. The new test showed that on the old code.
+
+**Rejected.** A range could decide alone while its share covers both the call and its overruns. But it cannot see which grant would pay for which.
+
+**What still waits.** Home keeps no room in a sliding window or a subject's limit, so a range's calls on those wait for its own overdue overruns on that meter, or of that subject. Ends on a soft limit, beside a debt, or across two grants still go in order, at the old pace.
+
+**Measured,** in one run each on a crowded machine. Charges were allowed on both meters while the range was away. Behind the 20,000 streams, charges took 2.4 s and a read 5.9 s. Of 12,000 histories, the same one differed from the reference before and after.
+
+**Test.** In `DueOrderTest`: `aStreamThatCannotEndStopsOnlyTheCallsThatNeedItsRoom`, `noCallTakesTheRoomOfAStreamThatNoCensusHasCounted` and `streamsThatOneSourcePaysForEndTogether`. On real processes, see `one-stream-stops-range-while-another-is-away` and `overran-streams-stop-split-workspace` in `testing/fixed-faults`.

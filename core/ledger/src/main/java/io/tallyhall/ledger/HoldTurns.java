@@ -1,12 +1,18 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Overruns;
 import io.tallyhall.ledger.budget.WalletRoute;
 import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.limits.Cost;
+import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +21,42 @@ import org.jspecify.annotations.Nullable;
  */
 public record HoldTurns(Ledger ledger, Account account, long nowMs) {
 
-  /** Whether something of that instant must wait for a hold of this range that expired earlier. */
+  /** Whether something of that instant may be judged wrongly beside this range's expired holds. */
   boolean overtakesAHold(long atMs) {
     return ledger.usesFormat7()
         && holds().hasOverdue(account.slot(), atMs)
         && ((!account.isShared() && account.limitSet().hasWallets())
             || holds().overrunning().hasOverdue(account.slot(), atMs));
+  }
+
+  /** Whether a call of that instant must wait here until those holds have ended. */
+  boolean waitsForAHold(Position key, int[] limits, long atMs) {
+    return overtakesAHold(atMs)
+        && (!account.isShared()
+            || isOverrun(limits, HoldTurns::isAPooledWindow)
+            || (isOverrun(limits, spec -> !spec.isPooled())
+                && holds().overrunning().hasOverdueOfSubject(key, atMs)));
+  }
+
+  /** Whether only home can tell if a call of that instant leaves room for those holds. */
+  boolean passesAnOverrun(int[] limits, long atMs) {
+    return account.isShared() && overtakesAHold(atMs) && isOverrun(limits, LimitSpec::takesGrants);
+  }
+
+  /** Home keeps no room for overruns in these. */
+  private static boolean isAPooledWindow(LimitSpec spec) {
+    return spec.isPooled() && spec.windowMs() > 0;
+  }
+
+  private boolean isOverrun(int[] limits, Predicate<LimitSpec> among) {
+    Overruns own = ownOverruns();
+    return Arrays.stream(limits)
+        .mapToObj(account.limitSet()::limit)
+        .anyMatch(limit -> own.on(limit.meter()) > 0 && among.test(limit.spec()));
+  }
+
+  private Overruns ownOverruns() {
+    return holds().overrunning().of(account.slot());
   }
 
   /** The hold's end, with its instant. */
@@ -31,6 +67,11 @@ public record HoldTurns(Ledger ledger, Account account, long nowMs) {
 
   /** In a split workspace: whether the hold may end only by a claim. */
   public boolean needsAClaim(HoldTerms hold) {
+    return takesItsTurnAtHome(hold)
+        || (account.keepsOrder() && passesAnOverrun(hold.limits(), nowMs));
+  }
+
+  private boolean takesItsTurnAtHome(HoldTerms hold) {
     return account.keepsOrder()
         && account.isShared()
         && (hold.expiresAtMs() <= nowMs
@@ -44,7 +85,9 @@ public record HoldTurns(Ledger ledger, Account account, long nowMs) {
 
   /** Whether the hold's end must wait at its holder. */
   public boolean mustWait(HoldTerms hold, @Nullable Cost work) {
-    if (overtakesAHold(Math.min(nowMs, holds().endOf(hold, nowMs))) && !needsAClaim(hold)) {
+    long atMs = Math.min(nowMs, holds().endOf(hold, nowMs));
+    if ((waitsForAHold(hold.position(), hold.limits(), atMs) && !takesItsTurnAtHome(hold))
+        || (!account.keepsOrder() && passesAnOverrun(hold.limits(), atMs))) {
       return true;
     } else if (!account.keepsOrder()) {
       return false;
@@ -69,7 +112,7 @@ public record HoldTurns(Ledger ledger, Account account, long nowMs) {
 
   /** At home: whether the claim must be put off. */
   boolean mustWait(Claim claim, DenialGrounds grounds) {
-    if (claim.kind() != Claim.Kind.SETTLEMENT && overtakesAHold(nowMs)) {
+    if (claim.kind() != Claim.Kind.SETTLEMENT && waitsForAHoldOfHome(claim)) {
       return true;
     } else if (!account.keepsOrder()) {
       return false;
@@ -80,6 +123,32 @@ public record HoldTurns(Ledger ledger, Account account, long nowMs) {
     }
     return followsAnEvent(claim, claim.timeMs(), claim.endsByMs() - 1)
         || (account.isShared() && !grounds.followEarlierHolds() && hasRivals(claim));
+  }
+
+  /** Any other claim is judged by the room that is kept for them. */
+  private boolean waitsForAHoldOfHome(Claim claim) {
+    if (!overtakesAHold(nowMs)) {
+      return false;
+    }
+    int[] limits = claim.lines().stream().mapToInt(Claim.Line::limit).toArray();
+    boolean isRoomKept = claim.refund() == null && account.overruns().covers(ownOverruns());
+    return !account.isShared() || isOverrun(limits, spec -> isAPooledWindow(spec) || !isRoomKept);
+  }
+
+  /** At home: whether the hold's end may be counted by a wallet, which visits all its grants. */
+  public boolean mayCallAWallet(HoldTerms hold) {
+    Ask end = askToEnd(hold, hold.totals());
+    for (int line = 0; line < end.lineCount(); line++) {
+      Allotment own = end.share(account, line);
+      int limit = end.limit(line);
+      if (own == null
+          || end.route(account, line, nowMs) != WalletRoute.BY_BUDGET
+          || (!account.kind(limit).isSoft()
+              && ownOverruns().on(account.limitSet().limit(limit).meter()) > own.free())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** At home: whether a claim that fits must be put off all the same. */
@@ -104,11 +173,18 @@ public record HoldTurns(Ledger ledger, Account account, long nowMs) {
     for (int line = 0; line < end.lineCount(); line++) {
       boolean overruns = end.asked(account, line) > end.held(account, line);
       if ((isLate || end.route(account, line, nowMs) == WalletRoute.BY_WALLET)
-          && !account.order().rivalsOf(end.limit(line), overruns).isEmpty()) {
+          && !account.order().rivalsOf(end.limit(line), overruns).isEmpty()
+          && !hasOnePayer(end, line)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean hasOnePayer(Claim end, int line) {
+    Allotment pool = end.share(account, line);
+    return pool != null
+        && account.order().hasOnePayerFor(end.limit(line), pool, end.need(account, line));
   }
 
   private Holds holds() {

@@ -34,11 +34,19 @@ public final class OverrunningHolds {
         && excesses.hasDue(Bounds.ofWorkspace(position), timeMs - Holds.GRACE_MS);
   }
 
+  /** Likewise for the subject that {@code key} lies with. */
+  boolean hasOverdueOfSubject(Position key, long timeMs) {
+    return excesses.hasDue(Bounds.ofSubject(key), timeMs - Holds.GRACE_MS);
+  }
+
   /** Rounded up to less than twice as much, so that they seldom change. */
   public Overruns of(Position workspace) {
+    Map<Integer, BigInteger> exact = sums.get(workspace.workspace());
+    if (exact == null) {
+      return Overruns.NONE;
+    }
     Map<Integer, Long> rounded = new TreeMap<>();
-    sums.getOrDefault(workspace.workspace(), Map.of())
-        .forEach((meter, sum) -> rounded.put(meter, withAllBitsSet(sum)));
+    exact.forEach((meter, sum) -> rounded.put(meter, withAllBitsSet(sum)));
     return new Overruns(rounded);
   }
 

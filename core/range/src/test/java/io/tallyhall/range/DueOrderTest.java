@@ -8,6 +8,7 @@ import static io.tallyhall.range.Rig.START_MS;
 import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
@@ -191,6 +192,66 @@ class DueOrderTest {
 
     rig.ranges.getLast().frozen = false;
     assertThat(rowAt(START_MS)).extracting("used", "overage").containsExactly(560L, 0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"plain, 0", "plain, 1", "prepaid, 0", "prepaid, 1"})
+  void aStreamThatCannotEndStopsOnlyTheCallsThatNeedItsRoom(String plan, int range) {
+    overrunWhileTheLastRangeIsAway(plan, range, 11);
+    assertThat(rig.ask(Decide.charge(SHOP, rig.keyIn(range), Amounts.of("units", 1))).status())
+        .isEqualTo(Status.ALLOWED);
+    String key = rig.keyIn(range);
+    assertThat(rig.reserve(key, 50, HOUR_MS).status()).isEqualTo(Status.ALLOWED);
+    assertThat(rig.ask(Decide.commit(SHOP, key, tokens(40))).status()).isEqualTo(Status.COMMITTED);
+    assertThat(rig.charge(rig.keyIn(range), 300).status()).isEqualTo(Status.ALLOWED);
+
+    rig.ranges.getLast().frozen = false;
+    assertThat(rowAt(START_MS)).extracting("used", "overage").containsExactly(351L, 0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1", "1, 0", "1, 1", "1, 2"})
+  void noCallTakesTheRoomOfAStreamThatNoCensusHasCounted(int streamsRange, int callsRange) {
+    overrunWhileTheLastRangeIsAway("plain", streamsRange, 800);
+    assertThat(rig.charge(rig.keyIn(callsRange), 300).status()).isEqualTo(Status.BUSY);
+
+    rig.ranges.getLast().frozen = false;
+    assertThat(rowAt(START_MS)).extracting("used", "overage").containsExactly(800L, 0L);
+  }
+
+  /** The stream is older than the last grant, so it cannot end without a census. */
+  private void overrunWhileTheLastRangeIsAway(String plan, int range, long total) {
+    begin(plan, 4);
+    rig.put("units", 1_000);
+    if (plan.equals("prepaid")) {
+      grant("paid", 900, Answer.NEVER);
+    }
+    String key = rig.keyIn(range);
+    stream(key, 10, 0, START_MS + MINUTE_MS);
+    grant("top-up", 5, Answer.NEVER);
+    for (int i = 0; i < 10; i++) {
+      rig.pass(1_000);
+      rowAt(START_MS);
+    }
+    rig.ranges.getLast().frozen = true;
+    decided(rig, Decide.report(SHOP, key, tokens(total), 1));
+    passThrough(START_MS + 2 * MINUTE_MS);
+    assertThat(((RangeMachine) rig.ranges.get(range).machine).ledger().holds().size()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "prepaid"})
+  void streamsThatOneSourcePaysForEndTogether(String plan) {
+    begin(plan, 4);
+    grant("paid", plan.equals("plain") ? 1 : 2_000, Answer.NEVER);
+    for (int i = 0; i < 200; i++) {
+      stream(rig.keyIn(i % 4), 1, 2, START_MS + MINUTE_MS + i * 1_000L);
+    }
+    grant("top-up", 5, Answer.NEVER);
+    int entriesBefore = rig.entriesLogged;
+    beDownUntil(START_MS + 10 * MINUTE_MS);
+    assertThat(rowAt(START_MS)).extracting("used", "overage").containsExactly(400L, 0L);
+    assertThat(rig.entriesLogged - entriesBefore).isLessThan(300);
   }
 
   @Test

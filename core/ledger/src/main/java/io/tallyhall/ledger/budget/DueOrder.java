@@ -98,10 +98,23 @@ public record DueOrder(Account account) {
     if (amount == 0 || wallet == null || rivalsOf(limit, true).isEmpty()) {
       return isSoft ? 0 : amount;
     }
-    // The order also decides which grant pays, unless the size pays for both.
-    return isSoft || pool.peekTally().stage != Tally.Stage.OPEN
+    return amount + roomThatDependsOnOrder(limit, pool, wallet);
+  }
+
+  /** Whether one source pays for that much and all overruns, so that their order is all one. */
+  public boolean hasOnePayerFor(int limit, Allotment pool, long need) {
+    Limit own = account.limitSet().limit(limit);
+    Wallet wallet = account.wallets().openFor(own);
+    return wallet != null
+        && Math.max(0, need) + account.overruns.on(own.meter())
+            < pool.free() - roomThatDependsOnOrder(limit, pool, wallet);
+  }
+
+  /** The order of calls also decides which grant pays for which. */
+  private long roomThatDependsOnOrder(int limit, Allotment pool, Wallet wallet) {
+    return account.kind(limit).isSoft() || pool.peekTally().stage != Tally.Stage.OPEN
         ? Rules.MAX_AMOUNT + 1
-        : amount + wallet.outlook().granted();
+        : wallet.outlook().grantedBehindTheNextPayer();
   }
 
   /** The budgets on which a hold ends differently before that change and after it. */

@@ -19,12 +19,18 @@ public record Overruns(Map<Integer, Long> byMeter) {
     return byMeter.isEmpty();
   }
 
-  long on(int meter) {
+  public long on(int meter) {
     return byMeter.getOrDefault(meter, 0L);
   }
 
   public boolean covers(Overruns other) {
     return other.byMeter.keySet().stream().allMatch(meter -> on(meter) >= other.on(meter));
+  }
+
+  public Overruns atLeast(Overruns other) {
+    Map<Integer, Long> most = new TreeMap<>(byMeter);
+    other.byMeter.forEach((meter, amount) -> most.merge(meter, amount, Math::max));
+    return new Overruns(most);
   }
 
   public Overruns plus(Overruns other) {

@@ -42,6 +42,31 @@ public final class Outlook {
     return sum;
   }
 
+  /**
+   * The most that grants can pay for the open span, except for one that pays next and is all that
+   * the ends of holds can free. While calls and ends need no more than the rest of the room, one
+   * source pays for them all, so their order changes nothing.
+   */
+  public long grantedBehindTheNextPayer() {
+    Tab current = books.current();
+    Source next =
+        live()
+            .filter(it -> it.left > 0 && current != null && current.maySpend(it))
+            .findFirst()
+            .orElse(null);
+    long granted = granted();
+    boolean paysAlone =
+        next != null
+            && !next.isSize()
+            && granted < Rules.MAX_AMOUNT
+            && !hasHoldsInOtherPeriods()
+            && books
+                .holdingSpans()
+                .filter(span -> !books.isOpen(span))
+                .noneMatch(span -> books.pledges(span).hasAny(it -> !it.equals(next)));
+    return granted - (next != null && paysAlone ? next.left : 0);
+  }
+
   /** The ends of their holds change what others can have. */
   public long closedSpansWithHolds() {
     return books.holdingSpans().filter(span -> !books.isOpen(span)).count();

@@ -10,7 +10,6 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
-import io.tallyhall.ledger.budget.Overruns;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,12 +103,6 @@ final class CensusRound {
       }
     }
     return gathered;
-  }
-
-  Overruns overruns() {
-    return tiling.stream()
-        .map(answer -> answer.expiries().overruns())
-        .reduce(Overruns.NONE, Overruns::plus);
   }
 
   long noExpiryBeforeMs() {
