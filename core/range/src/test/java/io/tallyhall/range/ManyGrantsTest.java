@@ -30,7 +30,23 @@ class ManyGrantsTest {
     rig.assertSound();
   }
 
+  @Test
+  void endsThatVisitNoGrantAreNotPaced() {
+    Rig rig = rigWithHolds(1_000);
+    rig.skipTo(rig.millis() + 20_000);
+    rig.pass(10);
+    assertThat(openHolds(rig)).isZero();
+  }
+
   private static Rig rigWithExpiredHolds(int grants) {
+    Rig rig = rigWithHolds(grants);
+    rig.ask(new Request.Grant(SHOP, "tokens", "last", 1, null));
+    assertThat(openHolds(rig)).isEqualTo(HOLDS);
+    rig.skipTo(rig.millis() + 20_000);
+    return rig;
+  }
+
+  private static Rig rigWithHolds(int grants) {
     Rig rig = new Rig(7, 2_000);
     rig.put("tokens", 0);
     for (int i = 0; i < grants; i++) {
@@ -40,9 +56,6 @@ class ManyGrantsTest {
     for (int i = 0; i < HOLDS; i++) {
       rig.reserve("hold" + i, 1, 10_000);
     }
-    rig.ask(new Request.Grant(SHOP, "tokens", "last", 1, null));
-    assertThat(openHolds(rig)).isEqualTo(HOLDS);
-    rig.skipTo(rig.millis() + 20_000);
     return rig;
   }
 

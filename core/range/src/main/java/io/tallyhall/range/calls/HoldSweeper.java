@@ -39,8 +39,8 @@ public final class HoldSweeper {
   private static final long LONGEST_REST_MS = Holds.GRACE_MS * 2 / 5;
 
   /**
-   * An end may visit each of its workspace's grants, on every replica, while other workspaces wait.
-   * So one workspace's ends in the log, times its grants, stay below this.
+   * An end that a wallet counts visits each of its grants, on every replica, while other workspaces
+   * wait. So one workspace's such ends in the log, times its grants, stay below this.
    */
   private static final long MOST_GRANT_VISITS = 250_000;
 
@@ -52,7 +52,9 @@ public final class HoldSweeper {
   private final Escrow escrow;
   private final Predicate<Position> isCommitting;
   private final Set<Position> expiring = new HashSet<>();
-  private final Map<Long, Integer> expiringByWorkspace = new HashMap<>();
+
+  /** Those of {@link #expiring} that visit many grants, by the workspace's hash. */
+  private final Map<Long, Set<Position>> costly = new HashMap<>();
 
   /** The holds that this sweep has found, which home will end in the order of their expiries. */
   private final List<HoldTerms> inTurn = new ArrayList<>();
@@ -204,20 +206,24 @@ public final class HoldSweeper {
     if (expiring.contains(position)) {
       return false;
     }
-    int underWay = expiringByWorkspace.getOrDefault(position.workspace(), 0);
-    long grants = ledger.accounts().get(position, hold.rank()).footprint().grants();
-    if (underWay * grants >= MOST_GRANT_VISITS) {
-      skippedAny = true;
-      return false;
+    Account account = ledger.accounts().get(position, hold.rank());
+    long grants = account.footprint().grants();
+    if (grants * node.expiringAtOnce() > MOST_GRANT_VISITS
+        && new HoldTurns(ledger, account, time.nowMs()).mayCallAWallet(hold)) {
+      Set<Position> underWay = costly.computeIfAbsent(position.workspace(), _ -> new HashSet<>());
+      if (underWay.size() * grants >= MOST_GRANT_VISITS) {
+        skippedAny = true;
+        return false;
+      }
+      underWay.add(position);
     }
-    expiringByWorkspace.put(position.workspace(), underWay + 1);
     return expiring.add(position);
   }
 
   private void expired(Position position) {
-    if (expiring.remove(position)) {
-      expiringByWorkspace.computeIfPresent(position.workspace(), (_, n) -> n == 1 ? null : n - 1);
-    }
+    expiring.remove(position);
+    costly.computeIfPresent(
+        position.workspace(), (_, ends) -> ends.remove(position) && ends.isEmpty() ? null : ends);
     if (behind && expiring.size() <= node.expiringAtOnce() / 2) {
       behind = false;
       node.soon(this::sweep);
