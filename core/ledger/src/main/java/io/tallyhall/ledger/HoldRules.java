@@ -177,7 +177,7 @@ final class HoldRules {
       return Outcome.Plain.NOT_GROWN;
     }
     Ask ask = hold.askToGrow(size);
-    if (turns(account).waitsForAHold(hold.position(), hold.limits(), ledger.timeMs())) {
+    if (turns(account).waitsForAHold(hold.position(), ask, ledger.timeMs())) {
       return Outcome.Plain.UNSETTLED;
     } else if (!prepare(account, ask, proof)) {
       return Outcome.Plain.SHORT;

@@ -13,6 +13,7 @@ import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.limits.Cost;
 import java.util.Arrays;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +31,31 @@ public record HoldTurns(Ledger ledger, Account account, long nowMs) {
   }
 
   /** Whether a call of that instant must wait here until those holds have ended. */
-  boolean waitsForAHold(Position key, int[] limits, long atMs) {
-    return overtakesAHold(atMs)
-        && (!account.isShared()
-            || isOverrun(limits, HoldTurns::isAPooledWindow)
-            || (isOverrun(limits, spec -> !spec.isPooled())
-                && holds().overrunning().hasOverdueOfSubject(key, atMs)));
+  boolean waitsForAHold(Position key, Ask call, long atMs) {
+    if (!overtakesAHold(atMs)) {
+      return false;
+    } else if (!account.isShared()) {
+      // Expired holds keep their order, which spares each of them a visit of all grants.
+      return call.endsByMs() <= nowMs
+          || !IntStream.range(0, call.lineCount()).allMatch(line -> commutes(call, line));
+    }
+    return isOverrun(call.limits(), HoldTurns::isAPooledWindow)
+        || (isOverrun(call.limits(), spec -> !spec.isPooled())
+            && holds().overrunning().hasOverdueOfSubject(key, atMs));
+  }
+
+  /** For a sole holder: whether that line comes out the same before those holds and after them. */
+  private boolean commutes(Ask call, int line) {
+    int limit = call.limit(line);
+    long overrun = ownOverruns().on(account.limitSet().limit(limit).meter());
+    if (account.limitSet().walletOf(limit) == null) {
+      return overrun == 0;
+    }
+    Allotment pool = call.share(account, line);
+    long need = Math.max(0, call.need(account, line));
+    return pool != null
+        && !account.wallets().isBehind(limit, pool, nowMs)
+        && account.order().hasOnePayerFor(limit, pool, need + overrun);
   }
 
   /** Whether only home can tell if a call of that instant leaves room for those holds. */
@@ -86,7 +106,7 @@ public record HoldTurns(Ledger ledger, Account account, long nowMs) {
   /** Whether the hold's end must wait at its holder. */
   public boolean mustWait(HoldTerms hold, @Nullable Cost work) {
     long atMs = Math.min(nowMs, holds().endOf(hold, nowMs));
-    if ((waitsForAHold(hold.position(), hold.limits(), atMs) && !takesItsTurnAtHome(hold))
+    if ((waitsForAHold(hold.position(), hold.askToEnd(work), atMs) && !takesItsTurnAtHome(hold))
         || (!account.keepsOrder() && passesAnOverrun(hold.limits(), atMs))) {
       return true;
     } else if (!account.keepsOrder()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,15 @@ class ManyGrantsTest {
   }
 
   @Test
+  void aCallThatTheSizePaysForWaitsForNoPacedEnd() {
+    Rig rig = rigWithHolds(1_000);
+    rig.put("tokens", 1_000_000);
+    closeSpanAndExpireHolds(rig);
+    assertThat(rig.charge("fits", 1).status()).isEqualTo(Status.ALLOWED);
+    assertThat(openHolds(rig)).isPositive();
+  }
+
+  @Test
   void endsThatVisitNoGrantAreNotPaced() {
     Rig rig = rigWithHolds(1_000);
     rig.skipTo(rig.millis() + 20_000);
@@ -39,7 +49,10 @@ class ManyGrantsTest {
   }
 
   private static Rig rigWithExpiredHolds(int grants) {
-    Rig rig = rigWithHolds(grants);
+    return closeSpanAndExpireHolds(rigWithHolds(grants));
+  }
+
+  private static Rig closeSpanAndExpireHolds(Rig rig) {
     rig.ask(new Request.Grant(SHOP, "tokens", "last", 1, null));
     assertThat(openHolds(rig)).isEqualTo(HOLDS);
     rig.skipTo(rig.millis() + 20_000);
