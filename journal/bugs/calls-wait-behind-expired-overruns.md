@@ -17,7 +17,7 @@
 
 **Rejected.** A range could decide alone while its share covers both the call and its overruns. But it cannot see which grant would pay for which.
 
-**What still waits.** Home keeps no room in a sliding window or a subject's limit, so a range's calls on those wait for its own overdue overruns on that meter, or of that subject. Ends on a soft limit, beside a debt, or across two grants still go in order, at the old pace.
+**What still waits.** Home keeps no room in a sliding window or a subject's limit, so a range's calls on those wait for its own overdue overruns on that meter, or of that subject. Ends on a soft limit, beside a debt, or across two grants still go in order, at the old pace. Keeping room in a window was rejected, since streams' totals can pass a rate's size and would then stop every range. `DueOrderTest` has a case that is expected to fail for a window, and one for a soft limit.
 
 **Measured,** in one run each on a crowded machine. Charges were allowed on both meters while the range was away. Behind the 20,000 streams, charges took 2.4 s and a read 5.9 s. Of 12,000 histories, the same one differed from the reference before and after.
 

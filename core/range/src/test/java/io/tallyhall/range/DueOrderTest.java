@@ -219,9 +219,20 @@ class DueOrderTest {
     assertThat(rowAt(START_MS)).extracting("used", "overage").containsExactly(800L, 0L);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aStreamThatCannotEndStopsNoCallThatFitsASlidingLimit() {
+    LimitSpec rate = LimitSpec.of("tokens", PeriodKind.MINUTE).withSliding(true);
+    overrunWhileTheLastRangeIsAway(
+        "plain", 0, 11, new Request.PutLimit(SHOP, "rate", rate, 900, null, 0));
+    assertThat(rig.charge(rig.keyIn(0), 1).status()).isEqualTo(Status.ALLOWED);
+  }
+
   /** The stream is older than the last grant, so it cannot end without a census. */
-  private void overrunWhileTheLastRangeIsAway(String plan, int range, long total) {
+  private void overrunWhileTheLastRangeIsAway(
+      String plan, int range, long total, Request... setUp) {
     begin(plan, 4);
+    List.of(setUp).forEach(request -> decided(rig, request));
     rig.put("units", 1_000);
     if (plan.equals("prepaid")) {
       grant("paid", 900, Answer.NEVER);
@@ -244,6 +255,18 @@ class DueOrderTest {
   void streamsThatOneSourcePaysForEndTogether(String plan) {
     begin(plan, 4);
     grant("paid", plan.equals("plain") ? 1 : 2_000, Answer.NEVER);
+    assertStreamsEndTogether();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void soDoThoseOfASoftLimit() {
+    rig.ask(put(SOFT, 2_000));
+    split(4);
+    assertStreamsEndTogether();
+  }
+
+  private void assertStreamsEndTogether() {
     for (int i = 0; i < 200; i++) {
       stream(rig.keyIn(i % 4), 1, 2, START_MS + MINUTE_MS + i * 1_000L);
     }
