@@ -45,6 +45,10 @@ public record Hello(
         && (node == null || node.equals(expectedName));
   }
 
+  public boolean takesCallNumbers() {
+    return version > VERSION_OF_RELEASE_06;
+  }
+
   /** The whole frame, length included. */
   public byte[] toFrame() {
     ByteWriter out = new ByteWriter();

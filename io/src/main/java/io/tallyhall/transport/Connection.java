@@ -84,6 +84,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   private boolean isOwedAnswers;
   private int silentLooks;
   private boolean greeted;
+  private boolean refusesCallNumbers;
   private boolean ended;
 
   /** {@code objection} says why a node of that cluster must be sent nothing, or gives null. */
@@ -142,7 +143,17 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
       pacedFlush.request();
     }
     isOwedAnswers = true;
-    requests.request(id, timeoutMs, request);
+    requests.request(id, timeoutMs, refusesCallNumbers ? withoutNumber(request) : request);
+  }
+
+  /** An older node rests after each request that it cannot read, so it could not keep up. */
+  private static Request withoutNumber(Request request) {
+    if (request instanceof Request.Relay relay) {
+      return new Request.Relay(withoutNumber(relay.request()));
+    }
+    return request instanceof Request.Decide call && call.number() != 0
+        ? call.numbered(0)
+        : request;
   }
 
   void close() {
@@ -193,6 +204,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
       end("the node greets");
     } else if (!ended) {
       greeted = true;
+      refusesCallNumbers = !theirs.takesCallNumbers();
       cancelTimeout();
       watchForSilence();
       flush();

@@ -12,14 +12,25 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import io.tallyhall.transport.socket.BestTransport;
+import io.tallyhall.wire.ClusterName;
+import io.tallyhall.wire.FrameWriter;
+import io.tallyhall.wire.Frames;
+import io.tallyhall.wire.Hello;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoopClientTest {
   private static final String LOCAL = "local.invalid:1";
@@ -55,5 +66,63 @@ class LoopClientTest {
     }
     assertThat(asked).anyMatch(Request.Decide.class::isInstance);
     assertThat(asked).noneMatch(Request.Relay.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "4, true"})
+  void aReportHasANumberOnlyForANodeThatTakesOne(int version, boolean isNumbered) throws Exception {
+    EventLoop loop =
+        new SingleThreadIoEventLoop(null, Executors.defaultThreadFactory(), BestTransport.POLLERS);
+    try (var node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + node.getLocalPort();
+      var client =
+          new LoopClient(loop, BestTransport.CHANNEL_TYPE, LinkSettings.of(List.of(address)));
+      Request report = Request.Decide.report("w", "k", Amounts.of("tokens", 1), 1_000);
+      loop.execute(() -> client.resender().send(report, 60_000, answer -> {}));
+      try (Socket link = node.accept()) {
+        link.setSoTimeout(30_000);
+        link.getOutputStream().write(new Hello(version, "", new ClusterName(1, 0), null).toFrame());
+
+        assertThat(firstCallOn(link, address).number() != 0).isEqualTo(isNumbered);
+      }
+    } finally {
+      loop.shutdownGracefully(0, 1, SECONDS).sync();
+    }
+  }
+
+  /** Serves routes until then. */
+  private static Request.Decide firstCallOn(Socket link, String address) throws IOException {
+    var in = new DataInputStream(link.getInputStream());
+    in.skipNBytes(in.readInt());
+    var routes =
+        new Answer.Routes(List.of(new Route(1, Bounds.ALL, 1, 1, address, List.of(address))));
+    List<Request.Decide> calls = new ArrayList<>();
+    var answers = new FrameWriter();
+    while (calls.isEmpty()) {
+      byte[] frame = in.readNBytes(in.readInt());
+      Frames.readRequests(
+          frame,
+          0,
+          frame.length,
+          new Frames.RequestHandler() {
+            @Override
+            public void request(long id, long timeoutMs, Request request) {
+              if (request instanceof Request.Decide call) {
+                calls.add(call);
+              } else {
+                answers.answer(id, routes);
+              }
+            }
+
+            @Override
+            public void invalid(long id, Answer answer) {
+              throw new AssertionError(answer);
+            }
+          });
+      var out = new ByteArrayOutputStream();
+      answers.drainTo(out::write);
+      out.writeTo(link.getOutputStream());
+    }
+    return calls.get(0);
   }
 }
