@@ -69,7 +69,7 @@ final class FollowUpFiles {
     var batch = new ArrayList<>(joined == null ? List.of() : joined.calls);
     batch.addAll(more);
     String name = joined == null ? UUID.randomUUID() + SUFFIX : joined.name;
-    Path file = write(batch, name, isLastChance ? 0 : RESERVE_BYTES / 2);
+    Path file = write(batch, name);
     count(file);
     if (joined == null) {
       unread.add(file);
@@ -79,30 +79,30 @@ final class FollowUpFiles {
 
   /** For calls that this run is sending, so only a later run reads the file. */
   Path writeBegun(List<FollowUp> batch) throws IOException {
-    // A kill would lose these calls, so they may take a quarter of even a nearly full disk's room.
-    long mostOfTheRest = LEAST_FREE_BYTES + 3 * bytes;
-    Path file =
-        write(batch, UUID.randomUUID() + BEGUN_SUFFIX, Math.min(mostOfTheRest, RESERVE_BYTES / 2));
+    Path file = write(batch, UUID.randomUUID() + BEGUN_SUFFIX);
     count(file);
     return file;
   }
 
-  private Path write(List<FollowUp> batch, String name, long leastFreeBytes) throws IOException {
+  private Path write(List<FollowUp> batch, String name) throws IOException {
     if (bytes >= MOST_BYTES) {
       throw new IOException(folder + " has reached its bound of 1 GiB");
     }
-    if (freeDiskBytes.getAsLong() < bytesToLeaveFree(leastFreeBytes)) {
+    if (freeDiskBytes.getAsLong() < bytesToLeaveFree()) {
       throw new IOException(folder + " may take no more of a disk that is nearly full");
     }
     return CheckedFiles.write(folder, name, new ByteWriter().list(batch, FollowUp::write));
   }
 
   /**
-   * The files may borrow a quarter of the reserve. Any more must leave room to decide their calls,
-   * since nothing else makes them go.
+   * The files may borrow a quarter of the reserve, or of what is left of it. Any more must leave
+   * room to decide their calls, since nothing else makes them go.
    */
-  private long bytesToLeaveFree(long whileBorrowing) {
-    return bytes >= RESERVE_BYTES / 4 ? 2 * RESERVE_BYTES : whileBorrowing;
+  private long bytesToLeaveFree() {
+    if (bytes >= RESERVE_BYTES / 4) {
+      return 2 * RESERVE_BYTES;
+    }
+    return isLastChance ? 0 : Math.min(LEAST_FREE_BYTES + 3 * bytes, RESERVE_BYTES / 2);
   }
 
   /** At a stop, calls can wait in memory no longer, so that quarter may be the disk's last. */

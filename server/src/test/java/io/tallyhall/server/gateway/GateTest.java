@@ -456,8 +456,8 @@ class GateTest {
   }
 
   @Test
-  void theFilesLeaveHalfOfTheDisksReserve() {
-    freeDiskBytes = (128 << 20) + 10_000;
+  void theFilesTakeAQuarterOfWhatAShortDiskHasLeft() {
+    freeDiskBytes = (1 << 20) + 4 * 10_000;
     List<Answer> answers = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
       answers.add(gate.followUp(recordOf("r" + i, ONE), null));
@@ -466,6 +466,17 @@ class GateTest {
 
     assertThat(backlog.storedBytes()).isBetween(10_000L, 15_000L);
     assertThat(answers).filteredOn(Gate.GIVEN_UP::equals).hasSize(20 - answerAll().size());
+  }
+
+  @Test
+  void recordsThatDoNotFitInMemoryWaitEvenOnAShortDisk() {
+    freeDiskBytes = 100 << 20;
+    for (int i = 0; i < 20; i++) {
+      gate.followUp(recordOf("r" + i, ONE), null);
+      backlog.flush();
+    }
+
+    assertThat(answerAll()).hasSize(20);
   }
 
   @Test
@@ -485,15 +496,15 @@ class GateTest {
   }
 
   @Test
-  void aStopStoresItsRecordsEvenWithinThatHalf() throws IOException {
-    freeDiskBytes = 100 << 20;
+  void aStopStoresItsRecordsEvenBeyondThatQuarter() throws IOException {
+    freeDiskBytes = 100 << 10;
     Decide record = recordAnswered(BUSY, BUSY);
 
     assertThat(sentByTheNextRun()).map(Decide::key).containsExactly(record.key());
   }
 
   @Test
-  void aKillWithinThatHalfLeavesTheirCopies() throws IOException {
+  void aKillOnAShortDiskLeavesTheirCopies() throws IOException {
     freeDiskBytes = 100 << 20;
     Decide record = recordAnswered(BUSY, BUSY);
     killAfterAFlush();
