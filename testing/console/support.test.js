@@ -258,6 +258,32 @@ test("shows the sizes that a plan changes, and the usage of a limit that it remo
   await see("37 images");
 });
 
+test("refuses a plan that was edited since its review, and tells of a later edit", async () => {
+  const edit = (limit) =>
+    api("PUT", "plans/edited", { limits: { tokens: { limit, period: "lifetime" } } });
+  const review = async () => {
+    await press("Change plan");
+    await field("Plan").selectOption("edited");
+    await press("Review");
+  };
+  await edit(5_000);
+  await visit("reviewing");
+  await review();
+  await edit(10);
+  await press("Confirm");
+  await see("Nothing was changed.");
+  assert.equal(await granted("reviewing"), 0);
+
+  await press("Close");
+  await review();
+  await page.route("**/workspaces/reviewing", async (route) => {
+    if (route.request().method() === "PUT") await edit(20);
+    await route.continue();
+  });
+  await press("Confirm");
+  await see("was edited at that moment");
+});
+
 test("tells a token for one workspace where to go", async () => {
   const json = { status: "forbidden", message: "this token works only in its own workspace" };
   await page.route("**/v1/**", (route) => route.fulfill({ status: 403, json }));

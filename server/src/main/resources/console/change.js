@@ -4,12 +4,13 @@ import { KEY_PREFIX, keysFor } from "./grant-keys.js";
 import { forget, markSeen, mayResend, remember, unansweredAt, unseen } from "./unanswered.js";
 import { count, element, heading, instant, note, verdict } from "./widgets.js";
 
-/** @typedef {{summary: string, effect: string, method: string, path: string, body?: any, addsUp?: boolean, done: (answer: any) => string}} Change */
+/** @typedef {{summary: string, effect: string, method: string, path: string, body?: any, addsUp?: boolean, isAsReviewed?: () => Promise<boolean>, done: (answer: any) => string}} Change */
 /** @typedef {{title: string, fields: Record<string, HTMLElement>, review: () => Change}} Draft */
 /** @typedef {import("./unanswered.js").Unanswered} Unanswered */
 
 const IN_DOUBT =
   "It is not known whether the change was made. Confirm again to find out; it cannot be made twice.";
+const OVERTAKEN = "Somebody else has changed it meanwhile. Close this, and start again.";
 const SETTLED =
   "The grant that you have just entered was not sent. If a colleague has meanwhile granted the same amount, that may have taken the place of your earlier grant.";
 
@@ -210,10 +211,13 @@ function twinWarning(keys, amount, earlier) {
  * @param {boolean} inDoubt whether an earlier try may have been made
  * @param {Unanswered} [kept] what to remember of it meanwhile
  */
-function sender({ method, path, body }, inDoubt, kept) {
+function sender({ method, path, body, isAsReviewed }, inDoubt, kept) {
   const headers = method === "PUT" ? { "idempotency-key": newKey() } : undefined;
   let mayBeMade = inDoubt;
   return async () => {
+    if (!mayBeMade && isAsReviewed && !(await isAsReviewed())) {
+      throw new Error(`Nothing was changed. ${OVERTAKEN}`);
+    }
     if (kept) {
       remember(kept);
     }
@@ -253,6 +257,6 @@ function reason({ status, message }, body) {
     return message;
   }
   return body?.if_version !== undefined && message.includes("version")
-    ? "Somebody else has changed it meanwhile. Close this, and start again."
+    ? OVERTAKEN
     : `It was refused: ${message}.`;
 }

@@ -70,6 +70,10 @@ export function planButton(workspace) {
         )
       : element("input", { required: true });
     choice.value = settings.plan ?? "";
+    /** @param {{name: string, version: number, limits: any}[]} [all] */
+    const chosenOf = (all) => all?.find(({ name }) => name === choice.value);
+    /** @param {number} [version] */
+    const isReviewed = (version) => !plans || version === chosenOf(plans)?.version;
     return {
       title: "Change the plan",
       fields: { Plan: choice },
@@ -77,12 +81,16 @@ export function planButton(workspace) {
         summary: `Move “${workspace}” from ${settings.plan ? `“${settings.plan}”` : "no plan"} to “${choice.value}”?`,
         effect: `It gets that plan's limits at once, and loses the other limits of its last plan. ${newSizes(
           limits,
-          plans?.find((/** @type {{name: string}} */ { name }) => name === choice.value),
+          chosenOf(plans),
         )}${settings.pending?.plan ? ` The change to “${settings.pending.plan}” that waits is cancelled.` : ""}`,
         method: "PUT",
         path,
         body: { plan: choice.value, if_version: settings.version },
-        done: (answer) => `“${workspace}” is now on the plan “${answer.plan}”.`,
+        // The request can name only the workspace's version, and not the plan's.
+        isAsReviewed: async () =>
+          !plans || isReviewed(chosenOf((await call("plans")).plans)?.version),
+        done: (answer) =>
+          `“${workspace}” is now on the plan “${answer.plan}”.${isReviewed(answer.plan_version) ? "" : " The plan was edited at that moment, so check its sizes."}`,
       }),
     };
   });
