@@ -688,4 +688,4 @@ Of the 34 scripts in `testing/fixed-faults`, these differ from their originals i
 
 Two later changes have yet to be checked by another model. `LostIdentityTest` no longer counts `follow-ups/`, which every node now has, among the folders that were set aside. The reference's `Period.turnFinalUnlessWaiting` was changed together with the ledger.
 
-`GateTest` demanded that follow-ups be given up after an hour, which was [the fault](bugs/long-outage-drops-gateway-records.md). It now demands that they leave memory then, and are all billed. Another model has yet to check that.
+`GateTest` demanded that follow-ups be given up after an hour, which was [the fault](bugs/long-outage-drops-gateway-records.md). It now demands that they leave memory then, and are all billed. It also demanded that the files leave 128 MiB free, which [lost records](bugs/short-disk-stores-no-records.md). It now holds them to a quarter of what is free, with the same margin. Another model has yet to check both.

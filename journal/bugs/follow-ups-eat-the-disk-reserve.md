@@ -12,4 +12,4 @@
 
 **Cost.** Records beyond that are logged and given up sooner: about 760,000 of one node's 828,000 in that script.
 
-**Test.** `GateTest.theFilesLeaveHalfOfTheDisksReserve`.
+**Test.** `GateTest.theFilesTakeAQuarterOfWhatAShortDiskHasLeft`, since [a later fix](short-disk-stores-no-records.md) changed the first bound.

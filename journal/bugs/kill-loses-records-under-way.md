@@ -10,7 +10,7 @@
 
 **What no node can fix.** Envoy never resends a record, so one that is still in a socket or on its way to the disk dies with the node. Writing each at once would only shorten the 50 ms: Envoy does nothing about a record that fails, so there is no moment at which a node could take it over safely.
 
-**A nearly full disk.** With under 128 MiB free, no copy was written, so a kill lost all. Copies may now take a quarter of whatever is left above 1 MiB (`aKillWithinThatHalfLeavesTheirCopies` and `spareCopiesLeaveMostOfWhatADiskHasLeft`).
+**A nearly full disk.** With under 128 MiB free, no copy was written, so a kill lost all. Copies may now take a quarter of whatever is left above 1 MiB (`aKillOnAShortDiskLeavesTheirCopies` and `spareCopiesLeaveMostOfWhatADiskHasLeft`).
 
 **Not chosen.** Copying undecided charges too would have the next run refund requests that were served.
 

@@ -20,7 +20,7 @@
 
 **Wrong guesses.** I first meant to number HTTP requests, but a copy to a second node would then look like a later call. My first draft also ignored the time that an extension had read, and kept only one sender.
 
-**Cost.** About 14 bytes in a hold for each of at most eight senders. A report that meets a leader of 0.6.0 takes two attempts. A copy still extends its hold if it has no number, if eight other senders came between, or before the upgrade has ended. Two clones of one running process must not share a hold, since they share a series.
+**Cost.** About 14 bytes in a hold for each of at most eight senders. A leader of 0.6.0 is [sent no numbers](numbered-reports-choke-old-node.md). A copy still extends its hold if it has no number, if eight other senders came between, or before the upgrade has ended. Two clones of one running process must not share a hold, since they share a series.
 
 **Left.** A copy with no number has the bytes of a new call, so the proof above holds for it. `late-unnumbered-report-extends-hold` shows that on a real node, where a charge that fits is denied 1.5 s after the answered expiry.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model that read the code, and reproduced on real processes by another.
 
-**How it showed.** A node took 6,000 records [while it doubted their token](envoy-record-lost-when-tokens-are-in-doubt.md). The token was revoked 2 s after the outage, and those that were still in line were given up.
+**How it showed.** A node took 6,000 records [while it doubted their token](envoy-record-lost-when-tokens-are-in-doubt.md). The token was revoked 2 s after the outage, and 4,735 that were still in line were given up.
 
 **Cause.** Each record's token was checked when its turn came, though the node had honoured that token since.
 
