@@ -125,8 +125,16 @@ final class StayingVoters {
     return groups().allMatch(voters -> hasMajority(voters, this::hasTakenTheClaim));
   }
 
-  private static boolean hasMajority(List<Long> voters, LongPredicate counts) {
-    return 2 * voters.stream().filter(counts::test).count() > voters.size();
+  /**
+   * A replica that is changing lanes here has two votes, which move together. Half of the votes
+   * then leave the other process no majority, and more may not exist.
+   */
+  private boolean hasMajority(List<Long> voters, LongPredicate counts) {
+    boolean changesLanes =
+        voters.contains(book.selfId())
+            && book.members(voters).stream().anyMatch(book.self()::isSiblingOf);
+    return 2 * voters.stream().filter(counts::test).count() + (changesLanes ? 1 : 0)
+        > voters.size();
   }
 
   /** A folder that a move has left behind may not know it yet. */
