@@ -51,9 +51,13 @@ public final class Waits {
 
   private long commitNanos;
   private long roundTripNanos;
-  private long lastExchangeNanos;
+  private final long[] lastExchangesNanos = new long[4];
+  private int oldestExchange;
 
-  /** The lesser of the last two, since one may only have met a pause or an election. */
+  /**
+   * The second longest of the last four. One may only have met a pause or an election, and beside a
+   * node that runs in bursts, every other one is quick.
+   */
   private long exchangeNanos;
 
   public long nanos(Wait wait) {
@@ -102,8 +106,14 @@ public final class Waits {
 
   /** A census, or a batch of claims, has been answered after that long. */
   public void noteExchange(long nanos) {
-    exchangeNanos = Math.min(lastExchangeNanos, nanos);
-    lastExchangeNanos = nanos;
+    lastExchangesNanos[oldestExchange] = nanos;
+    oldestExchange = (oldestExchange + 1) % lastExchangesNanos.length;
+    long longest = 0;
+    exchangeNanos = 0;
+    for (long each : lastExchangesNanos) {
+      exchangeNanos = Math.max(exchangeNanos, Math.min(longest, each));
+      longest = Math.max(longest, each);
+    }
   }
 
   /** To this range's quorum, or 0 once that is quick. */

@@ -5,9 +5,11 @@ import static io.tallyhall.simulation.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.replication.Groups;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +19,26 @@ class StarvedFollowerTest extends ShopOnThreeNodes {
   @ValueSource(ints = {3, 5})
   void theRangeGoesOnAfterOneElection(int nodes) {
     assertThat(allowedInAMinute(nodes)).as("of 1,200 charges").isGreaterThan(1_100);
+  }
+
+  @Test
+  void aSplitWorkspaceEndsItsOverrunHoldsAndAnswersWithinThirteenRoundTrips() {
+    start(8);
+    expect(new Request.Grant(SHOP, "tokens", "top-up", 500), Status.GRANTED);
+    for (int i = 0; i < 8; i++) {
+      long ttlMs = 600 + 30 * i;
+      expect(Request.Decide.reserve(SHOP, "hold" + i, tokens(100), ttlMs), Status.ALLOWED);
+      expect(Request.Decide.report(SHOP, "hold" + i, tokens(150), ttlMs), Status.REPORTED);
+    }
+    expect(new Request.Grant(SHOP, "tokens", "another", 500), Status.GRANTED);
+    List<Machine> followers = cluster.machines().stream().filter(this::follows).toList();
+    followers.getLast().kill();
+    starve(followers.getFirst());
+    world.runFor(8 * SECOND);
+    patienceNanos = 13 * 2 * SECOND;
+
+    expect(new Request.Grant(SHOP, "tokens", "a third", 500), Status.GRANTED);
+    expect(new Request.ReadUsage(SHOP, null), Status.OK);
   }
 
   private int allowedInAMinute(int nodes) {
