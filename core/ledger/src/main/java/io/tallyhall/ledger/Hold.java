@@ -93,9 +93,9 @@ public record Hold(
     Renewals known = renewals == null ? Renewals.NONE : renewals;
     long fromMs =
         known.fromMs(renew.call(), renew.fromMs() == 0 ? timeMs : Math.min(renew.fromMs(), timeMs));
+    var call = new Renewals.Call(renew.call(), fromMs, renew.ttlMs());
     Hold renewed =
-        with(cost, expiresAtMs, progress, known.with(renew.call(), fromMs))
-            .lastingUntil(fromMs + renew.ttlMs());
+        with(cost, expiresAtMs, progress, known.with(call)).lastingUntil(fromMs + renew.ttlMs());
     return renew.totals() == null ? renewed : renewed.reporting(renew.totals());
   }
 

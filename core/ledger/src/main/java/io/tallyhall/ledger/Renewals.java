@@ -7,41 +7,46 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The latest numbered call of each sender that extended a hold, newest first. That call and all its
- * sender's earlier ones had begun when it was applied, so their copies may count from then, however
- * late they arrive. From cluster format 7.
+ * The numbered calls that extended a hold, newest first. A call and all its sender's earlier ones
+ * had begun when it was applied, so their copies may count from then, however late they arrive. A
+ * call is left out once a later one of its sender has asked for at least as long, since a copy that
+ * counts from that one adds nothing. From cluster format 7.
  */
-public record Renewals(List<Latest> bySender) {
+public record Renewals(List<Call> calls) {
   static final Renewals NONE = new Renewals(List.of());
 
-  /** The copy of a sender who is forgotten counts as a new call, which never shortens a hold. */
-  private static final int MAX_SENDERS = 8;
+  /** The copy of a call that is forgotten counts from later, which never shortens a hold. */
+  private static final int MAX_CALLS = 16;
 
-  public record Latest(long call, long fromMs) {}
+  public record Call(long number, long fromMs, long ttlMs) {
+    boolean covers(Call other) {
+      return CallNumber.beganBy(other.number, number) && other.ttlMs <= ttlMs;
+    }
+  }
 
   /** The instant from which that call counts, if it would otherwise count from {@code ownMs}. */
-  long fromMs(long call, long ownMs) {
-    return bySender.stream()
-        .filter(latest -> CallNumber.beganBy(call, latest.call))
-        .mapToLong(Latest::fromMs)
+  long fromMs(long number, long ownMs) {
+    return calls.stream()
+        .filter(known -> CallNumber.beganBy(number, known.number))
+        .mapToLong(Call::fromMs)
         .reduce(ownMs, Math::min);
   }
 
-  Renewals with(long call, long fromMs) {
-    if (bySender.stream().anyMatch(latest -> CallNumber.beganBy(call, latest.call))) {
+  Renewals with(Call call) {
+    if (calls.stream().anyMatch(known -> known.covers(call))) {
       return this;
     }
-    List<Latest> kept = new ArrayList<>(bySender);
-    kept.removeIf(latest -> CallNumber.beganBy(latest.call, call));
-    kept.addFirst(new Latest(call, fromMs));
-    return new Renewals(kept.subList(0, Math.min(kept.size(), MAX_SENDERS)));
+    List<Call> kept = new ArrayList<>(calls);
+    kept.removeIf(call::covers);
+    kept.addFirst(call);
+    return new Renewals(kept.subList(0, Math.min(kept.size(), MAX_CALLS)));
   }
 
   void write(ByteWriter out) {
-    out.list(bySender, (latest, to) -> to.varint(latest.call).varint(latest.fromMs));
+    out.list(calls, (call, to) -> to.varint(call.number).varint(call.fromMs).varint(call.ttlMs));
   }
 
   static Renewals read(ByteReader in) {
-    return new Renewals(in.list(from -> new Latest(from.varint(), from.varint())));
+    return new Renewals(in.list(from -> new Call(from.varint(), from.varint(), from.varint())));
   }
 }

@@ -7,6 +7,9 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.CallNumber;
 import io.tallyhall.api.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +88,23 @@ class LateExtensionTest {
             rig.ask(Request.Decide.report(SHOP, "k", totals, 60_000).numbered(CallNumber.of(1, 0)));
     assertThat(answer.hold().expiresAtMs()).isEqualTo(overtakenAtMs + 60_000);
     assertThat(answer.amounts()).isEqualTo(totals);
+  }
+
+  @Test
+  void noCopyExtendsAHoldWhateverItsSenderAskedForBetween() {
+    Rig rig = Rig.withLimit(100, 1);
+    rig.reserve("k", 9, 3_000);
+    Random random = new Random(1);
+    List<Request.Decide> calls = new ArrayList<>();
+    for (int count = 0; count < 50; count++) {
+      long ttlMs = 4_000L << random.nextInt(8);
+      calls.add(
+          Request.Decide.extend(SHOP, "k", ttlMs).numbered(CallNumber.of(count % 2 + 1, count)));
+      var answer = (Answer.Extended) rig.ask(calls.getLast());
+      assertThat(answer.expiresAtMs()).isGreaterThanOrEqualTo(rig.millis() + ttlMs);
+      rig.skipTo(rig.millis() + 2_000);
+      calls.forEach(copy -> assertThat(rig.ask(copy)).isEqualTo(answer));
+    }
   }
 
   @Test
