@@ -3,14 +3,21 @@ package io.tallyhall.audit.keys;
 import static io.tallyhall.audit.history.AuditSettings.MILLI;
 import static io.tallyhall.audit.history.AuditSettings.NEVER;
 
+import io.tallyhall.api.CallNumber;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.history.Promise;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A hold has one owner, lasts as long as promised and no longer, and ends once, for a reason. */
 public final class HoldRules {
+  /** How many kinds of numbered call a hold promises to remember. */
+  private static final int REMEMBERED_CALLS = 16;
+
   private HoldRules() {}
 
   /** Whether a listing that began at that instant may show the key as an open hold. */
@@ -22,6 +29,7 @@ public final class HoldRules {
     endingHasACause(key);
     for (Exchange attempt : key.attempts) {
       isShownAsItWas(key, attempt);
+      isNotExtendedByACopy(key, attempt);
       if (reservesOpenHold(attempt) && attempt.status() == Status.ALLOWED) {
         hasNoOtherOwner(key, attempt.decide().owner());
       }
@@ -78,5 +86,37 @@ public final class HoldRules {
           Promise.P2,
           attempt);
     }
+  }
+
+  /** An expiry that is later than any answered so far needs a call that is not yet answered. */
+  private static void isNotExtendedByACopy(KeyOutcome key, Exchange attempt) {
+    Long expiresAtMs = Revealed.expiresAtMs(attempt);
+    if (expiresAtMs == null
+        || key.decidedAtMs == null
+        || expiresAtMs <= key.promisedExpiryMs(attempt.start())) {
+      return;
+    }
+    List<Exchange> extensions =
+        key.attempts.stream()
+            .filter(it -> KeyOutcome.extendsTheHold(it) && it.start() <= attempt.end())
+            .filter(key::mayHaveActed)
+            .toList();
+    Set<Long> answered =
+        extensions.stream()
+            .filter(it -> it.end() < attempt.start() && Revealed.hold(it) == HoldState.OPEN)
+            .map(it -> it.decide().number())
+            .collect(Collectors.toSet());
+    long kinds =
+        extensions.stream()
+            .map(it -> List.of(it.decide().number() / CallNumber.PER_SERIES, it.decide().ttlMs()))
+            .distinct()
+            .count();
+    key.require(
+        kinds > REMEMBERED_CALLS
+            || extensions.stream()
+                .map(it -> it.decide().number())
+                .anyMatch(number -> number == 0 || !answered.contains(number)),
+        Promise.API,
+        "the hold was extended without a new call");
   }
 }
