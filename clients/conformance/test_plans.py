@@ -1,5 +1,6 @@
 """Plans and a customer's life, through every client."""
 
+import pytest
 from cluster import eventually
 from conftest import Driver
 
@@ -28,8 +29,9 @@ def test_a_customers_life(client: Driver, workspace: str) -> None:
     assert (status("delete_plan"), status("plan")) == ("ok", "not_found")
 
 
-def test_a_grant_is_listed_and_taken_back(client: Driver, workspace: str) -> None:
-    grant = {"name": "tokens", "key": "pay/ment ü"}
+@pytest.mark.parametrize("key", ["pay/ment ü", ".", "..", "../a+b &ü"])
+def test_a_grant_is_listed_and_taken_back(client: Driver, workspace: str, key: str) -> None:
+    grant = {"name": "tokens", "key": key}
     assert client("grant", workspace, **grant, amount=50, expires_at="never")["status"] == "granted"
     assert client("grants", workspace, name="tokens")["status"] == "ok"
     assert client("check", workspace, amounts={"tokens": 150})["status"] == "allowed"

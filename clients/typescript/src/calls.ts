@@ -318,10 +318,13 @@ export class Calls {
     name: string,
     key: string,
   ): Promise<Keyed<{ status: "taken_back"; amount: number }>> {
+    // In a path, a key's dots could be taken for steps.
+    const isDotted = typeof key === "string" && key.includes(".") && !/\p{Surrogate}/u.test(key);
     return this.#askWithKey(key, () => ({
       op: "takeBack",
       method: "DELETE",
-      segments: segmentsOf(workspace, "limits", name, "grants", key),
+      segments: segmentsOf(workspace, "limits", name, "grants", isDotted ? "-" : key),
+      ...(isDotted && { query: { key } }),
     }));
   }
 

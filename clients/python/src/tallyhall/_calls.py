@@ -305,8 +305,11 @@ class Calls(ABC, Generic[Result]):
 
     def take_back(self, workspace: str, name: str, key: str) -> Result:
         """Takes back what is unspent of the grant with that key, and gives that `amount`."""
-        path = (workspace, "limits", name, "grants", key)
-        return self._run(Call("take_back", "DELETE", path, change_key=_key_or_new(None), key=key))
+        # In a path, a key's dots could be taken for steps.
+        is_dotted = isinstance(key, str) and "." in key
+        path = (workspace, "limits", name, "grants", "-" if is_dotted else key)
+        query = {"key": key} if is_dotted else None
+        return self._run(Call("take_back", "DELETE", path, None, query, _key_or_new(None), key))
 
     def grant(
         self,

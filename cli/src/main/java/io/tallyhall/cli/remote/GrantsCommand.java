@@ -31,8 +31,9 @@ public final class GrantsCommand {
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      return api.send(
-          "DELETE", Api.limitPath(workspace, name) + "/grants/" + Api.encode(key), null, true);
+      // In a path, a proxy would take a key's dots for steps.
+      String grant = "/grants/-?key=" + Api.encode(key);
+      return api.send("DELETE", Api.limitPath(workspace, name) + grant, null, true);
     }
 
     @Override
