@@ -471,7 +471,6 @@ class ReferenceStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void whatAHoldFreesRollsOverOnceTheBalanceHasRoomAgain() {
     assertAgrees(
         """

@@ -50,6 +50,7 @@ final class BooksCodec {
     out.varint(source.takenBack - Source.NOT_TAKEN_BACK);
     out.varint(source.rollsUpTo)
         .varint(source.rollsAtMost)
+        .varint(source.lapsed)
         .varint(source.rolled)
         .varint(source.takenOver)
         .varint(source.idleSerial);
@@ -66,6 +67,7 @@ final class BooksCodec {
     source.takenBack = in.varint() + Source.NOT_TAKEN_BACK;
     source.rollsUpTo = in.varint();
     source.rollsAtMost = in.varint();
+    source.lapsed = in.varint();
     source.rolled = in.varint();
     source.takenOver = in.varint();
     source.idleSerial = in.varint();

@@ -63,13 +63,14 @@ record Settlement(Books books) {
     books.tabs.subList(0, books.tabs.indexOf(tab) + 1).stream()
         .filter(it -> !it.isFinal() && it.debt() > 0)
         .forEach(this::repay);
-    if (size.rollsUpTo > 0 && size.left > 0 && isLastToShareItsSize(tab)) {
+    size.lapsed = Math.min(size.lapsed, Math.max(0, size.left));
+    if (size.rollsUpTo > 0 && size.left > size.lapsed && isLastToShareItsSize(tab)) {
       // Work that came while a hold was open must make no room for what that hold frees.
       long balance = books.rolledOver() + books.rolloverUsedByCurrent();
       long most = Math.min(size.rollsUpTo - balance, size.rollsAtMost - size.rolled);
-      roll(size, Math.clamp(most, 0, size.left));
+      roll(size, Math.clamp(most, 0, size.left - size.lapsed));
       // What met a full balance must not roll over later, when work has made room.
-      size.rollsUpTo = size.left > 0 && size.rolled < size.rollsAtMost ? 0 : size.rollsUpTo;
+      size.lapsed = size.left;
     }
   }
 

@@ -55,6 +55,9 @@ final class Source implements Comparable<Source> {
   /** What the balance lacked at its period's end, so that a hold lets no more roll over. */
   long rollsAtMost = Rules.MAX_AMOUNT;
 
+  /** The part of what a size has left that has met a full balance. */
+  long lapsed;
+
   /** How much of a size has rolled over. */
   long rolled;
 

@@ -27,6 +27,7 @@ record Succession(Books books, long nextSpan) {
     boolean isCut = terms.size() < tab.size.amount;
     tab.rollover = terms.rollover();
     tab.size.rollsUpTo = 0;
+    tab.size.lapsed = 0;
     tab.size.resize(terms.size());
     if (tab.soft && isCut) {
       new Settlement(books).unpledge(tab, Rules.MAX_AMOUNT);

@@ -124,23 +124,28 @@ final class SavingCustomer {
   }
 
   /**
-   * What a hold keeps in its period rolls over when it is released, unless the cap has ended that.
+   * What a hold keeps of its period's size rolls over when it is released, as far as the balance
+   * has room then and had at that period's end.
    */
   private void checkGiven(LimitUsage current, List<Long> releasedIn) {
     Map<Long, Long> keptByPeriod = new TreeMap<>();
+    Map<Long, Long> mayRollByPeriod = new TreeMap<>();
     long limit = size;
     for (long startMs = firstPeriodMs; startMs < current.periodStartMs(); startMs += MINUTE_MS) {
       checkAnswers(startMs, limit);
       keptByPeriod.put(startMs, limit);
+      mayRollByPeriod.put(startMs, upTo - (limit - Math.max(size, chargedIn(startMs))));
       long balance = 0;
       for (long fromMs : List.copyOf(keptByPeriod.keySet()).reversed()) {
         long kept = chargedIn(fromMs) + heldBeyond(fromMs, startMs + MINUTE_MS, releasedIn);
-        long freed = keptByPeriod.getOrDefault(fromMs, kept) - kept;
+        long before = keptByPeriod.getOrDefault(fromMs, kept);
         keptByPeriod.put(fromMs, kept);
-        if (balance + freed > upTo && kept < size) {
-          keptByPeriod.remove(fromMs);
-        }
-        balance = Math.min(upTo, balance + freed);
+        long ofSize = Math.min(size, before) - Math.min(size, kept);
+        balance = Math.min(upTo, balance + before - kept - ofSize);
+        long rolled =
+            Math.min(ofSize, Math.min(upTo - balance, mayRollByPeriod.getOrDefault(fromMs, 0L)));
+        mayRollByPeriod.merge(fromMs, -rolled, Long::sum);
+        balance += rolled;
       }
       limit = size + balance;
     }
