@@ -567,8 +567,7 @@ class ReferenceStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aCallBackBesideACutAgreesOnWhichGrantPays() {
+  void aRaiseRepaysAnOlderPeriodWithTheCreditThatExpiresFirst() {
     assertAgrees(
         """
         change to plan [tokens 680/1h]

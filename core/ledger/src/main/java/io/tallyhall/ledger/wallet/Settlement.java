@@ -11,6 +11,8 @@ record Settlement(Books books) {
     List<Tab> tabs = books.tabs.stream().filter(tab -> !tab.isFinal()).toList();
     if (books.isOpenSpanPinned()) {
       settleAll(tabs.stream().filter(tab -> !tab.isCurrent()).toList());
+      // Or an older debt would take what the open span lets go, before grants that pay sooner.
+      tabs.stream().filter(Tab::isCurrent).forEach(this::relieveBySize);
       books.unpinOpenSpan();
     }
     settleAll(tabs);
@@ -57,8 +59,7 @@ record Settlement(Books books) {
       // A soft limit's cut stops at what is used, whatever is held.
       unpledge(tab, Rules.MAX_AMOUNT);
     }
-    new Relief(size, tab.isCurrent() ? size.left : books.roomIn(tab, size::equals), tab.spans)
-        .apply();
+    relieveBySize(tab);
     // The grants that this has freed pay the oldest debt first.
     books.tabs.subList(0, books.tabs.indexOf(tab) + 1).stream()
         .filter(it -> !it.isFinal() && it.debt() > 0)
@@ -72,6 +73,12 @@ record Settlement(Books books) {
       // What met a full balance must not roll over later, when work has made room.
       size.lapsed = size.left;
     }
+  }
+
+  private void relieveBySize(Tab tab) {
+    Source size = tab.size;
+    new Relief(size, tab.isCurrent() ? size.left : books.roomIn(tab, size::equals), tab.spans)
+        .apply();
   }
 
   private void repay(Tab tab) {
