@@ -552,7 +552,6 @@ class ReferenceStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aLimitThatComesBackAgreesOnWhatItsSuccessorRolledOver() {
     assertAgrees(
         """

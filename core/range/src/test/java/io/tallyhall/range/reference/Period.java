@@ -197,7 +197,9 @@ final class Period {
   }
 
   private long available(Source source) {
-    return Math.min(source.spare(), noted(source));
+    // Only a period that is no longer current calls its size back from the balance.
+    long spare = reach == null && source.equals(size) ? Math.max(0, size.free) : source.spare();
+    return Math.min(spare, noted(source));
   }
 
   private long noted(Source source) {

@@ -54,6 +54,7 @@ final class Purse {
       share(periodOf(predecessor, nowMs), period);
     }
     boolean isCut = limit.terms.size() < period.size.amount;
+    period.size.stopRolling();
     period.size.resize(limit.terms.size());
     if (isCut) {
       period.yieldPledges(Long.MAX_VALUE);
@@ -108,9 +109,7 @@ final class Purse {
     if (last != null && last.hasEnded) {
       leaveCurrent();
       if (last.limit.isLive) {
-        last.size.balance = rollover;
-        last.size.cap = last.limit.terms.rollover();
-        last.size.mostToRoll = last.size.cap - left(rollover);
+        last.size.startRolling(rollover, last.limit.terms.rollover(), left(rollover));
         enter(last.limit, null, nowMs);
       }
     }

@@ -10,10 +10,10 @@ final class Size extends Source {
   @Nullable Source balance;
 
   /** The limit's {@code rollover} at that end. */
-  long cap;
+  private long cap;
 
-  /** What the balance then lacked of that. */
-  long mostToRoll;
+  /** What had rolled over by then, and what the balance lacked of that. */
+  private long mostToRoll;
 
   private long rolled;
 
@@ -32,6 +32,18 @@ final class Size extends Source {
   void resize(long newAmount) {
     free += newAmount - amount;
     amount = newAmount;
+  }
+
+  /** For a limit that comes back. What has rolled over stays in the balance. */
+  void stopRolling() {
+    cap = 0;
+    lapsed = 0;
+  }
+
+  void startRolling(Source into, long upTo, long saved) {
+    balance = into;
+    cap = upTo;
+    mostToRoll = rolled + Math.max(0, upTo - saved);
   }
 
   void rollOver(Source into, long saved) {
