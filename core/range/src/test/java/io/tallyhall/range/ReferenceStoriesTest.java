@@ -538,7 +538,6 @@ class ReferenceStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aSoftSuccessorRepaysAnIdleSubjectByItsOverride() {
     assertAgrees(
         """

@@ -200,14 +200,14 @@ public final class SubjectRow {
     for (Peak peak : requireNonNull(limit.sizes()).peaks()) {
       Counter counter = endedAtMs < peak.cutAtMs() ? find(limit.id(), period.endMs()) : null;
       if (counter != null && peak.periodEndMs() == counter.endMs && !overrides(limit)) {
-        counter.repay(Math.min(work, roomAt(peak, limit, counter)));
+        counter.repay(Math.min(work, roomAt(peak, peak.size(), limit, counter)));
       }
     }
   }
 
-  private static long roomAt(Peak peak, Limit limit, Counter counter) {
+  private static long roomAt(Peak peak, long size, Limit limit, Counter counter) {
     boolean wasSoft = LimitKind.ofOneCounter(limit.spec()).isSoft() != peak.hadOtherSoftness();
-    return Math.min(counter.refunded.room() + peak.size(), Rules.MAX_AMOUNT)
+    return Math.min(counter.refunded.room() + size, Rules.MAX_AMOUNT)
         - counter.used
         - (wasSoft ? 0 : counter.held);
   }
@@ -266,13 +266,19 @@ public final class SubjectRow {
   /** Before any change: repays what the sizes that it has missed would have repaid. */
   private void visit(Limit limit, Counter counter) {
     // An override's change is a visit, so one that applies now has done so since the last.
-    List<Peak> peaks =
-        limit.isOfFormat7() && overrides(limit) ? List.of() : requireNonNull(limit.sizes()).peaks();
+    boolean keptItsSize = limit.isOfFormat7() && overrides(limit);
+    List<Peak> peaks = requireNonNull(limit.sizes()).peaks();
     for (int i = 0; counter.overage > 0 && i < peaks.size(); i++) {
       Peak peak = peaks.get(i);
-      if (peak.periodEndMs() == counter.endMs
-          && counter.visitedIn < (counter.wasOverridden ? peak.lineageBegunIn() : peak.cutIn())) {
-        counter.repay(roomAt(peak, limit, counter));
+      boolean hasMissedIt =
+          counter.visitedIn
+              < (counter.wasOverridden && !keptItsSize ? peak.lineageBegunIn() : peak.cutIn());
+      if (peak.periodEndMs() != counter.endMs || !hasMissedIt) {
+        continue;
+      } else if (!keptItsSize) {
+        counter.repay(roomAt(peak, peak.size(), limit, counter));
+      } else if (peak.hadOtherSoftness()) {
+        counter.repay(roomAt(peak, size(limit, counter.endMs), limit, counter));
       }
     }
     counter.visitedIn = limit.version();
