@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param periodEndMs {@link Answer#NEVER} for a lifetime limit
  * @param closed whether {@code used} and {@code overage} can no longer change; {@code final} in
  *     JSON
- * @param deleted true only in the answer to a read that asked for deleted limits
+ * @param deleted true only in the answer to a read that asked for deleted limits, or for a
+ *     subject's last period
  * @param overage work reported in this period that does not fit this limit; room that is freed
  *     turns it into {@code used}
  * @param falling how much of {@code limit} a cut will take as holds give it back; not in JSON

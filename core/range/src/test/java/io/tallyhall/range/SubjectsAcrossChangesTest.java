@@ -106,6 +106,25 @@ class SubjectsAcrossChangesTest {
   }
 
   @Test
+  void anEndedPeriodStaysReadableThroughNewAnchorsAndPlans() {
+    endPeriodsAtMinute(30);
+    decided(rig, Decide.record(SHOP, "job", tokens(800)).by(ANN));
+    skipToMinute(40);
+    List<Runnable> changes =
+        List.of(
+            () -> endPeriodsAtMinute(50),
+            () -> endPeriodsAtMinute(30),
+            () -> PlansTest.put(rig, EDIT.onPlan("soft")));
+    for (int i = 0; i < changes.size(); i++) {
+      changes.get(i).run();
+      rig.pass(100);
+      assertThat(rowAtMinute(ANN, -30))
+          .extracting("periodEndMs", "limit", "used", "overage", "closed", "deleted")
+          .containsExactly(START_MS + 30 * MINUTE_MS, 600L, 600L, 200L, true, i != 1);
+    }
+  }
+
+  @Test
   void aPeriodThatStillRunsGoesOnWhenTheFormerAnchorReturns() {
     charge("job", 400);
     endPeriodsAtMinute(10);

@@ -286,6 +286,11 @@ public final class SubjectRow {
   }
 
   public LimitUsage usage(Limit limit, Period period, long nowMs, Undecided undecided) {
+    return usage(limit, period, nowMs, undecided, false);
+  }
+
+  public LimitUsage usage(
+      Limit limit, Period period, long nowMs, Undecided undecided, boolean deleted) {
     long endMs = period.endMs();
     Counter counter = requireNonNullElse(find(limit.id(), endMs), new Counter(limit.id(), endMs));
     long size = sizeWithRefunds(limit, counter);
@@ -304,7 +309,7 @@ public final class SubjectRow {
         period.startMs(),
         endMs,
         closed,
-        false,
+        deleted,
         counter.overage,
         cap - size,
         counter.refunded.amount(),

@@ -37,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls without a key that go to a subject's range: checks, its usage, and the list. */
@@ -213,18 +214,48 @@ public final class SubjectCalls {
   private @Nullable Answer usage(RangeAttempt attempt, ReadSubject read, Account account) {
     Per level = read.party().level();
     List<Limit> limits = limitsPer(level, account);
-    Map<Limit, Period> periods =
-        periodsAt(attempt, account, limits, requireNonNullElse(read.atMs(), ledger.timeMs()));
+    long atMs = requireNonNullElse(read.atMs(), ledger.timeMs());
+    Map<Limit, Period> periods = periodsAt(attempt, account, limits, atMs);
     if (periods == null) {
       return null;
-    } else if (periods.isEmpty() && !limits.isEmpty()) {
-      return new Answer.Refused(
-          Status.INVALID, "at must lie in the current period or the one before it");
     }
     SubjectRow row = ledger.subjects().of(account, read.party(), level);
-    return isSettled(attempt, account, List.of(row))
-        ? new Answer.Usage(usageOf(account, row, periods))
-        : null;
+    Map<Limit, Period> replaced = new LinkedHashMap<>();
+    for (Limit live : limits) {
+      Period own = periods.get(live);
+      if (own != null && own.endMs() > ledger.timeMs()) {
+        continue;
+      }
+      for (Limit former : account.limitSet().namesakes(live.name())) {
+        Period last = former.live() ? null : lastPeriodOf(account, former);
+        if (last == null || !last.contains(atMs) || !row.has(former, last.endMs())) {
+          continue;
+        } else if (!former.spec().isSameLimitAs(live.spec())) {
+          replaced.put(former, last);
+        } else if (!row.has(live, last.endMs()) && periods.remove(live) != null) {
+          // An anchor that came back made a new limit, but the caller knows only one.
+          periods.put(former, last);
+        }
+      }
+    }
+    if (periods.isEmpty() && replaced.isEmpty() && !limits.isEmpty()) {
+      return new Answer.Refused(
+          Status.INVALID, "at must lie in the current period or the one before it");
+    } else if (!isSettled(attempt, account, List.of(row))) {
+      return null;
+    }
+    return new Answer.Usage(
+        Stream.concat(
+                usageOf(account, row, periods, false).stream(),
+                usageOf(account, row, replaced, true).stream())
+            .toList());
+  }
+
+  /** The one before the current one; null if it has no such period. */
+  private @Nullable Period lastPeriodOf(Account account, Limit limit) {
+    Period current =
+        limit.spec().isEndless() ? null : term.periods().find(account, limit.id(), ledger.timeMs());
+    return current == null ? null : term.periods().find(account, limit.id(), current.startMs() - 1);
   }
 
   private @Nullable Answer page(RangeAttempt attempt, ListSubjects list, Account account) {
@@ -263,7 +294,7 @@ public final class SubjectCalls {
                 .map(
                     row ->
                         new Answer.Subject(
-                            requireNonNull(row.subject()), usageOf(account, row, periods)))
+                            requireNonNull(row.subject()), usageOf(account, row, periods, false)))
                 .toList(),
             next)
         : null;
@@ -292,7 +323,8 @@ public final class SubjectCalls {
     return settled;
   }
 
-  private List<LimitUsage> usageOf(Account account, SubjectRow row, Map<Limit, Period> periods) {
+  private List<LimitUsage> usageOf(
+      Account account, SubjectRow row, Map<Limit, Period> periods, boolean areReplaced) {
     return periods.entrySet().stream()
         .filter(
             it ->
@@ -305,7 +337,8 @@ public final class SubjectCalls {
                     it.getKey(),
                     it.getValue(),
                     ledger.timeMs(),
-                    ledger.claims().ofParties().across(account.limitSet())))
+                    ledger.claims().ofParties().across(account.limitSet()),
+                    areReplaced))
         .toList();
   }
 

@@ -127,16 +127,27 @@ final class Subject {
   }
 
   void read(String owner, Limit limit, long nowMs, Figures figures) {
-    for (Counter it : counters) {
-      if (it.limit.equals(limit)
-          && it.successor == null
-          && it.endMs >= limit.startOfPeriod(nowMs)) {
-        boolean isFinal = it.endMs <= nowMs && it.holds.isEmpty();
-        figures.bill(
-            limit.row(owner, it.endMs), it.used, it.overage, it.refunded, it.held(), isFinal);
-      }
-    }
+    bill(owner, counter(limit, nowMs), limit, nowMs, figures);
+    // A read of the instant before this period also shows the limits that have been replaced.
+    long atMs = limit.startOfPeriod(nowMs) - 1;
+    counters.stream()
+        .filter(it -> limit.terms.hours() > 0 && it.successor == null)
+        .filter(it -> it.limit.endOfPeriod(atMs) == it.endMs && it.endMs <= nowMs)
+        .filter(it -> nowMs < it.limit.endOfPeriod(it.endMs))
+        .forEach(last -> bill(owner, last, limit, nowMs, figures));
     figures.remaining(owner, counter(limit, nowMs).room());
+  }
+
+  private static void bill(String owner, Counter it, Limit live, long nowMs, Figures figures) {
+    boolean isFinal = it.endMs <= nowMs && it.holds.isEmpty();
+    var row =
+        new Figures.Row(
+            owner,
+            it.limit.terms.soft(),
+            !it.limit.isSameAs(live),
+            it.limit.startOfPeriod(it.endMs - 1),
+            it.endMs);
+    figures.bill(row, it.used, it.overage, it.refunded, it.held(), isFinal);
   }
 
   private long sizeOf(Limit limit) {
