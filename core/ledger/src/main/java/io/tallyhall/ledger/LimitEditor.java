@@ -12,6 +12,7 @@ import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitBounds;
+import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Pauses;
 import io.tallyhall.ledger.limits.Period;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,8 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
         latestAlike == null || wentInAnEarlierPeriod(latestAlike) ? null : latestAlike;
     Limit limit =
         account.limitSet().afterPut(put, ChangeRule.of(ledger.usesFormat7()), ledger.timeMs());
-    Limit live = account.limitSet().live(put.name());
+    LimitSet before = account.limitSet();
+    Limit live = before.live(put.name());
     if (live != null && live.id() != limit.id()) {
       delete(put.name());
     }
@@ -55,6 +57,7 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     }
     if (predecessor != null) {
       succeed(predecessor, limit);
+      noteJoin(before, predecessor, limit, current);
     }
     if (keeper != null) {
       keeper.put(limit, predecessor, ledger.timeMs());
@@ -107,6 +110,19 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
       account.caps().takeOver(from, to);
     } else if (account.peek(from).period().hasBoundsOf(account.peek(to).period())) {
       AlertRules.carryOver(account, from, to);
+    }
+  }
+
+  private void noteJoin(LimitSet before, Limit old, Limit put, Period current) {
+    boolean hasOwnCounters =
+        !put.spec().isPooled()
+            && put.id() < before.limits().size()
+            && (current.isEndless() || before.limit(put.id()).liveUntilMs() >= current.startMs());
+    if (hasOwnCounters && ledger.usesFormat7() && account.hasPeriod(old.id(), ledger.timeMs())) {
+      account
+          .limitSet()
+          .joining(before, counterOf(put), counterOf(old), ledger.timeMs())
+          .ifPresent(account::define);
     }
   }
 

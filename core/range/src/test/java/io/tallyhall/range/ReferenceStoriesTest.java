@@ -316,7 +316,6 @@ class ReferenceStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aSubjectsTwoCountersAreRepaidAsOne() {
     assertAgrees(
         """

@@ -4,6 +4,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
+import io.tallyhall.ledger.limits.Join;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
@@ -99,6 +100,7 @@ public record Footprint(
         (ofPlan ? 0 : textBytes(limit.name(), limit.spec()))
             + (long) limit.pauses().spans().size() * PAUSE_BYTES
             + (limit.sizes() == null ? 0 : (long) limit.sizes().peaks().size() * PEAK_BYTES)
+            + limit.joins().stream().mapToLong(Join::length).sum() * PEAK_BYTES
             + (long) limit.successors().size() * SUCCESSOR_BYTES);
   }
 

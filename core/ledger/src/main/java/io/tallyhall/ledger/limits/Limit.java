@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param meter its meter's index in the limit set
  * @param sizes null unless each subject or member has a counter
  * @param successors of those counters, for each period in which it was replaced
+ * @param joins those in which it came back
  * @param isOfFormat7 whether it was first put under cluster format 7, which gives its alerts other
  *     ids
  */
@@ -32,11 +33,13 @@ public record Limit(
     Pauses pauses,
     @Nullable Sizes sizes,
     List<Successor> successors,
+    List<Join> joins,
     boolean isOfFormat7) {
   private static final int LIVE = 1;
   private static final int HAS_PAUSES = 2;
   private static final int HAS_SUCCESSORS = 4;
   private static final int OF_FORMAT_7 = 8;
+  private static final int HAS_JOINS = 16;
   private static final int PAUSES_ARE_WHOLE = 64;
 
   public Limit {
@@ -59,6 +62,7 @@ public record Limit(
         true,
         Pauses.NONE,
         sizes,
+        List.of(),
         List.of(),
         false);
   }
@@ -140,6 +144,7 @@ public record Limit(
         pauses,
         next,
         successors,
+        joins,
         isOfFormat7);
   }
 
@@ -156,12 +161,25 @@ public record Limit(
         pauses,
         sizes,
         successors,
+        joins,
         isOfFormat7);
   }
 
   Limit ofFormat7() {
     return new Limit(
-        id, name, meter, spec, createdAtMs, size, version, live, pauses, sizes, successors, true);
+        id,
+        name,
+        meter,
+        spec,
+        createdAtMs,
+        size,
+        version,
+        live,
+        pauses,
+        sizes,
+        successors,
+        joins,
+        true);
   }
 
   Limit with(Sizes newSizes) {
@@ -177,6 +195,7 @@ public record Limit(
         pauses,
         newSizes,
         successors,
+        joins,
         isOfFormat7);
   }
 
@@ -192,6 +211,24 @@ public record Limit(
         live,
         pauses,
         sizes,
+        others,
+        joins,
+        isOfFormat7);
+  }
+
+  Limit withJoins(List<Join> others) {
+    return new Limit(
+        id,
+        name,
+        meter,
+        spec,
+        createdAtMs,
+        size,
+        version,
+        live,
+        pauses,
+        sizes,
+        successors,
         others,
         isOfFormat7);
   }
@@ -231,6 +268,7 @@ public record Limit(
         next,
         sizes,
         successors,
+        joins,
         isOfFormat7);
   }
 
@@ -274,6 +312,7 @@ public record Limit(
             | (pauses.isEmpty() ? 0 : HAS_PAUSES)
             | (pauses.isWhole() ? PAUSES_ARE_WHOLE : 0)
             | (successors.isEmpty() ? 0 : HAS_SUCCESSORS)
+            | (joins.isEmpty() ? 0 : HAS_JOINS)
             | (isOfFormat7 ? OF_FORMAT_7 : 0));
     if (!pauses.isEmpty()) {
       pauses.write(out);
@@ -283,6 +322,9 @@ public record Limit(
     }
     if (!successors.isEmpty()) {
       out.list(successors, Successor::write);
+    }
+    if (!joins.isEmpty()) {
+      out.list(joins, Join::write);
     }
   }
 
@@ -309,6 +351,7 @@ public record Limit(
         pauses,
         spec.isPooled() ? null : Sizes.read(in),
         (flags & HAS_SUCCESSORS) == 0 ? List.of() : in.list(Successor::read),
+        (flags & HAS_JOINS) == 0 ? List.of() : in.list(Join::read),
         (flags & OF_FORMAT_7) != 0);
   }
 }

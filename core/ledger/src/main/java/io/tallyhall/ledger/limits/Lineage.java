@@ -12,7 +12,7 @@ public record Lineage(long first, long stint) {
     return new Lineage(stint, stint);
   }
 
-  long firstVersion() {
+  public long firstVersion() {
     return first / LimitSet.MAX_LIMITS_EVER;
   }
 

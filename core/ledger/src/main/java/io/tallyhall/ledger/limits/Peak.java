@@ -42,6 +42,12 @@ public record Peak(
     return List.copyOf(kept);
   }
 
+  /** By another limit, which may differ in being soft. */
+  Peak asSeenIn(long otherEndMs, boolean differsInSoftness) {
+    return new Peak(
+        size, otherEndMs, cutIn, lineageBegunIn, cutAtMs, hadOtherSoftness != differsInSoftness);
+  }
+
   void write(ByteWriter out) {
     out.varint(size | (hadOtherSoftness ? OTHER_SOFTNESS : 0))
         .varint(periodEndMs)

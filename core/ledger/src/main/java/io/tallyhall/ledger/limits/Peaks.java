@@ -46,14 +46,7 @@ record Peaks(LimitSet limitSet, Limit put, Period current, long nowMs) {
     List<Peak> peaks = new ArrayList<>();
     for (Peak it : requireNonNull(successor.sizes()).peaks()) {
       if (it.periodEndMs() > nowMs) {
-        peaks.add(
-            new Peak(
-                it.size(),
-                current.endMs(),
-                it.cutIn(),
-                it.lineageBegunIn(),
-                it.cutAtMs(),
-                it.hadOtherSoftness() != put.differsInSoftnessFrom(successor)));
+        peaks.add(it.asSeenIn(current.endMs(), put.differsInSoftnessFrom(successor)));
       }
     }
     peaks.add(sizeOf(successor, successor.live() ? put.version() : successor.version(), nowMs));

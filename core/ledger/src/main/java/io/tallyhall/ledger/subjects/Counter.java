@@ -6,6 +6,8 @@ import io.tallyhall.api.Window;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Refunded;
+import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.limits.Join;
 import io.tallyhall.ledger.limits.LimitSet;
 
 /** What one subject or member has taken of one limit in the period that ends at {@code endMs}. */
@@ -41,6 +43,10 @@ final class Counter {
 
   boolean isEmpty() {
     return (used | holds | overage | refunded.amount()) == 0 && window.older() == null;
+  }
+
+  boolean isOf(Join.Side side) {
+    return side.counters().contains(new CounterKey(limit, endMs));
   }
 
   /** Adds the counter of a limit that this one's has replaced. */

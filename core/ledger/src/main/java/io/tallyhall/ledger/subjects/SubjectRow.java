@@ -19,6 +19,7 @@ import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.limits.Join;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Lineage;
@@ -214,6 +215,9 @@ public final class SubjectRow {
 
   /** Moves the counters of replaced limits to those that go on from them. */
   public void follow(LimitSet limitSet) {
+    for (int i = 0; i < limitSet.joins().size(); i++) {
+      catchUp(limitSet.joins().get(i), limitSet);
+    }
     for (int i = 0; !limitSet.successors().isEmpty() && i < counters.size(); i++) {
       Counter old = counters.get(i);
       CounterKey key = limitSet.successors().after(new CounterKey(old.limit, old.endMs));
@@ -232,6 +236,45 @@ public final class SubjectRow {
         i = -1;
       }
     }
+  }
+
+  /** Only overage depends on when counters met, so others just follow their links. */
+  private void catchUp(Join join, LimitSet limitSet) {
+    if (counters.stream()
+        .noneMatch(
+            it ->
+                it.overage > 0
+                    && it.visitedIn < join.version()
+                    && join.sides().stream().anyMatch(it::isOf))) {
+      return;
+    }
+    Limit limit = limitSet.limit(join.into().limit());
+    var joined = new Counter(limit.id(), join.into().periodEndMs());
+    for (Join.Side side : join.sides()) {
+      var alone = new Counter(joined.limit, joined.endMs);
+      alone.visitedIn = join.version();
+      counters.stream().filter(it -> it.isOf(side)).forEach(alone::absorb);
+      counters.removeIf(it -> it.isOf(side));
+      for (Peak peak : side.peaks()) {
+        if (alone.visitedIn < peak.cutIn()) {
+          long own = overrideSince(peak.lineageBegunIn());
+          alone.repay(roomAt(peak, own == Sizes.UNSET ? peak.size() : own, limit, alone));
+        }
+      }
+      joined.absorb(alone);
+    }
+    joined.visitedIn = join.version();
+    joined.wasOverridden = overrideSince(join.lineageBegunIn()) != Sizes.UNSET;
+    counters.add(joined);
+  }
+
+  /** The size of the latest override in the lineage that began in that version. */
+  private long overrideSince(long version) {
+    return overrides.stream()
+        .filter(it -> it.lineage().firstVersion() == version)
+        .max(Comparator.comparingLong(it -> it.lineage().stint()))
+        .map(Sizes::size)
+        .orElse(Sizes.UNSET);
   }
 
   /** Counters are repaid together from where they met. Older limits keep their own order. */
