@@ -1,9 +1,10 @@
-# A size that has met a full balance never rolls over again
+# A size that has met a full balance never rolled over again
 
 **Found by** the comparison with the [sequential reference](../reference.md). One hold of an ended period freed room while the balance was full. A second freed more after the balance had fallen, and none of that rolled over.
 
-**Cause.** A size has one switch for rolling over, and does not store how much of it has lapsed. The story meets that switch only since [the cap counts the current period's work](long-hold-adds-to-full-balance.md).
+**Cause.** A size had one switch for rolling over, and did not store how much of it has lapsed. The story meets that switch only since [the cap counts the current period's work](long-hold-adds-to-full-balance.md).
 
-**Open.** No fix has been tried. The simulation's audit of rollover expects what the ledger does, so the rule must be settled first.
+**Fix.** A size stores how much of it has lapsed, and only what comes free beyond that may roll over. The manual lets a period roll over what it leaves, so the reference was right.
+The simulation's audit had copied the switch. It now works out what each period may still roll over.
 
-**Test.** `ReferenceStoriesTest.whatAHoldFreesRollsOverOnceTheBalanceHasRoomAgain` is expected to fail.
+**Test.** `ReferenceStoriesTest.whatAHoldFreesRollsOverOnceTheBalanceHasRoomAgain`.

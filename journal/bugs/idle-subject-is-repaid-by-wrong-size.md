@@ -6,6 +6,14 @@
 
 **Fix.** Each of those is mended for limits of cluster format 7. The first fix of the split divided that ended period's budget, which one replica may have packed and another not. Their images differed, so the child now gets the period alone.
 
-**What stays open.** If two counters of one subject are joined, and their limit is replaced by the other one again before the row is visited, each is repaid alone. `used + overage` is right, but the overage is too low. The links between limits keep only their last direction. Inheriting every successor's sizes was tried, and does not mend this.
+**Two later fixes.** A counter with an override skipped every size that it had missed. But holds take none of a soft size, so it now repays by its override wherever the limit was soft.
 
-**Test.** The stories of `ReferenceStoriesTest` with the limit `users`. `aSubjectsTwoCountersAreRepaidAsOne` is expected to fail.
+If a `replace` had given a subject two counters, and a change of plan then joined them, each was repaid alone by the later sizes. `used + overage` was right, but the overage was nearly always too low. Links keep only their last direction, and not when the counters met.
+So the limit that comes back now stores a `Join`, with both sides' counters and sizes. A row repays each side alone up to there, and both together afterwards.
+A throwaway generator of one idle subject's histories showed 44 differences from the reference in 10,000, and none in 12,000 with the fix.
+
+**What failed.** Inheriting every successor's sizes does not mend the joins. Making a new limit at each return was rejected, since each change of softness would use up one of a workspace's 8,192 limits.
+
+**Cost.** A join takes a few bytes for each limit and former size. It counts towards the 4 MiB of a workspace's limits, and goes at that limit's next join once no row can need it.
+
+**Test.** The stories of `ReferenceStoriesTest` with the limit `users`.

@@ -8,6 +8,6 @@
 
 **Rejected.** Leaving the old link in place would have sent new work to the final period too. Rows follow links lazily, so telling old work from new would have needed a generation in every counter and hold.
 
-**Cost.** Each such return uses one of the 8,192 limits that a workspace may ever have. A subject's periods from before the first change can no longer be read after the return, just as under any other new anchor.
+**Cost.** Each such return uses one of the 8,192 limits that a workspace may ever have. It also [hid a subject's last period](subjects-last-period-unreadable.md).
 
 **Test.** `SubjectsAcrossChangesTest.aFinalPeriodDoesNotCountAgainWhenTheFormerAnchorReturns`.
