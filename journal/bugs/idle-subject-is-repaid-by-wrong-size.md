@@ -6,7 +6,9 @@
 
 **Fix.** Each of those is mended for limits of cluster format 7. The first fix of the split divided that ended period's budget, which one replica may have packed and another not. Their images differed, so the child now gets the period alone.
 
-**Two later fixes.** A counter with an override skipped every size that it had missed. But holds take none of a soft size, so it now repays by its override wherever the limit was soft.
+**Three later fixes.** If a counter's limit came back in the next period, the counter took that version as its last visit, and missed its successor's sizes. It now keeps its own.
+
+A counter with an override skipped every size that it had missed. But holds take none of a soft size, so it now repays by its override wherever the limit was soft.
 
 If a `replace` had given a subject two counters, and a change of plan then joined them, each was repaid alone by the later sizes. `used + overage` was right, but the overage was nearly always too low. Links keep only their last direction, and not when the counters met.
 So the limit that comes back now stores a `Join`, with both sides' counters and sizes. A row repays each side alone up to there, and both together afterwards.

@@ -329,6 +329,19 @@ class ReferenceStoriesTest {
   }
 
   @Test
+  void anIdleSubjectIsRepaidThoughItsLimitCameBackInTheNextPeriod() {
+    assertAgrees(
+        """
+        change to plan [users 600/1h each soft]
+        record k 700 by ann
+        change to plan [users 1600/1h each]
+        change to plan [users 600/1h each]
+        wait until 01:00
+        change to plan [users 100/1h each soft]
+        """);
+  }
+
+  @Test
   void aGrantThatARaiseFreesPaysTheOldestDebt() {
     assertAgrees(
         """

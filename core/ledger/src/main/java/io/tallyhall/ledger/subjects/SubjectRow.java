@@ -223,7 +223,12 @@ public final class SubjectRow {
       CounterKey key = limitSet.successors().after(new CounterKey(old.limit, old.endMs));
       if (key != null && !awaitsAnother(old, limitSet)) {
         Limit limit = limitSet.limit(old.limit);
-        visit(limit, old);
+        if (old.endMs <= requireNonNull(limit.sizes()).fromMs()) {
+          // Its limit has come back in a later period, with a version that says nothing of this one.
+          repayByMissedSizes(limit, old);
+        } else {
+          visit(limit, old);
+        }
         old.repay(sizeWithRefunds(limit, old) - taken(limit, old));
         counters.remove(i);
         Counter next = open(key.limit(), key.period());
@@ -308,6 +313,12 @@ public final class SubjectRow {
 
   /** Before any change: repays what the sizes that it has missed would have repaid. */
   private void visit(Limit limit, Counter counter) {
+    repayByMissedSizes(limit, counter);
+    counter.visitedIn = limit.version();
+    counter.wasOverridden = overrides(limit);
+  }
+
+  private void repayByMissedSizes(Limit limit, Counter counter) {
     // An override's change is a visit, so one that applies now has done so since the last.
     boolean keptItsSize = limit.isOfFormat7() && overrides(limit);
     List<Peak> peaks = requireNonNull(limit.sizes()).peaks();
@@ -324,8 +335,6 @@ public final class SubjectRow {
         counter.repay(roomAt(peak, size(limit, counter.endMs), limit, counter));
       }
     }
-    counter.visitedIn = limit.version();
-    counter.wasOverridden = overrides(limit);
   }
 
   public LimitUsage usage(Limit limit, Period period, long nowMs, Undecided undecided) {
