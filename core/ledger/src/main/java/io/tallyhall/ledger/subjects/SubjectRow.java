@@ -224,7 +224,8 @@ public final class SubjectRow {
       if (key != null && !awaitsAnother(old, limitSet)) {
         Limit limit = limitSet.limit(old.limit);
         if (old.endMs <= requireNonNull(limit.sizes()).fromMs()) {
-          // Its limit has come back in a later period, with a version that says nothing of this one.
+          // Its limit has come back in a later period, with a version that says nothing of this
+          // one.
           repayByMissedSizes(limit, old);
         } else {
           visit(limit, old);
@@ -329,7 +330,8 @@ public final class SubjectRow {
               < (counter.wasOverridden && !keptItsSize ? peak.lineageBegunIn() : peak.cutIn());
       if (peak.periodEndMs() != counter.endMs || !hasMissedIt) {
         continue;
-      } else if (!keptItsSize) {
+      }
+      if (!keptItsSize) {
         counter.repay(roomAt(peak, peak.size(), limit, counter));
       } else if (peak.hadOtherSoftness()) {
         counter.repay(roomAt(peak, size(limit, counter.endMs), limit, counter));

@@ -230,7 +230,8 @@ public final class SubjectCalls {
         Period last = former.live() ? null : lastPeriodOf(account, former);
         if (last == null || !last.contains(atMs) || !row.has(former, last.endMs())) {
           continue;
-        } else if (!former.spec().isSameLimitAs(live.spec())) {
+        }
+        if (!former.spec().isSameLimitAs(live.spec())) {
           replaced.put(former, last);
         } else if (!row.has(live, last.endMs()) && periods.remove(live) != null) {
           // An anchor that came back made a new limit, but the caller knows only one.
