@@ -18,3 +18,8 @@ The first guess, from reading, named only the first. Fixing just that one would 
 **Cost.** A limit set can take about ten bytes more until the change is made.
 
 **Test.** `CircularWaitsTest` lets holds, cuts, credit and changes race with outages and the upgrade. 33 of 3,000 seeds stalled before. The seeds above fail if their own rule is taken out. On real processes, see `change-due-at-upgrade-stops-workspace` in `testing/fixed-faults`.
+
+## A fifth cycle
+
+Seed 1012 of `WalletRacesTest` stalled for good after that fix. Credit of format 6 moves once home has put off each holder's oldest hold, which only its leader remembers. Home had no note of one waiting commit. Its holder would have claimed again after a while, but it had one timer for all its requests, and each later hold that home put off set that timer back.
+Each request now has its own timer (`ClaimRequests.tick`), and the test always runs that seed.

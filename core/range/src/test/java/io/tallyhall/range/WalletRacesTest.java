@@ -51,8 +51,12 @@ class WalletRacesTest {
   /** If so, amounts reach the greatest, there are two meters, and the clock also steps back. */
   private boolean isExtreme;
 
+  /** In the named one, home forgets a commit that it has put off. */
   static IntStream seeds() {
-    return IntStream.range(Integer.getInteger("firstSeed", 0), Integer.getInteger("seeds", 150));
+    return IntStream.concat(
+            IntStream.range(Integer.getInteger("firstSeed", 0), Integer.getInteger("seeds", 150)),
+            IntStream.of(1_012))
+        .distinct();
   }
 
   @ParameterizedTest

@@ -62,9 +62,6 @@ final class ClaimRequests {
   /** The same, with those that home judges at once. */
   private int inLog;
 
-  /** When home last put a request off, and so noted that it has to tell this holder. */
-  private long putOffAtNanos;
-
   /** From home's last {@link Recall}. */
   private long censusNanos;
 
@@ -161,8 +158,9 @@ final class ClaimRequests {
   /** True while requests wait. */
   boolean tick() {
     // Home says once when to claim again. That notice may be lost, or its leader replaced first.
-    boolean forgotten = node.nanos() - putOffAtNanos > waits.nanos(Wait.CENSUS_ROUND, censusNanos);
-    retryParked(forgotten ? Long.MAX_VALUE : 0);
+    long forgottenNanos = node.nanos() - waits.nanos(Wait.CENSUS_ROUND, censusNanos);
+    parked.forEach(request -> request.gotAgain &= request.putOffAtNanos >= forgottenNanos);
+    retryParked();
     if (oldestAwaitingNanos < node.nanos() - waits.nanos(Wait.VERDICT)) {
       giveUpOnLateVerdicts();
     }
@@ -273,6 +271,8 @@ final class ClaimRequests {
 
     /** It was put off, and has not been recalled. */
     boolean gotAgain;
+
+    long putOffAtNanos;
 
     /** An end that awaits its turn tries again once an event has changed the limit set. */
     long awaitsVersionAfter = Long.MAX_VALUE;
