@@ -39,7 +39,7 @@ The method is the same, and all twelve audits were clean. The host was crowded, 
 
 ## At `ca193b9e`
 
-The method is the same, but `retry-storm` ran for 35 s and `hot-split` for 50 s. All twelve audits were clean, and no call stayed undecided. The ranges overlap, and no fix was timed by itself.
+The method is the same, but `retry-storm` ran for 35 s and `hot-split` for 50 s. All twelve audits were clean, and no call stayed undecided. The ranges overlap, except for the neighbours' p99 in the storm. No fix was timed by itself.
 
 | Figure | 0.6.0 | `ca193b9e` |
 |---|--:|--:|
@@ -47,3 +47,30 @@ The method is the same, but `retry-storm` ran for 35 s and `hot-split` for 50 s.
 | `hot-split`: the hot workspace's p99, in ms | 11.8 (11.0 to 12.1) | 12.3 (11.8 to 14.5) |
 | `retry-storm`: CPU for a decision, in microseconds | 90.2 (72.2 to 94.8) | 92.0 (82.7 to 93.6) |
 | `retry-storm`: the p99 of the hot workspace's worst second, in ms | 4,358 (4,096 to 4,686) | 4,063 (4,014 to 4,456) |
+| `retry-storm`: the neighbours' p99, in ms | 10.7 (9.3 to 11.6) | 14.0 (11.7 to 17.2) |
+
+## At `72921f39`
+
+The method is the same, but `last-drop` ran for 25 s, and `variants/one-limit`, a plain charge, on three nodes. All audits were clean, and no call stayed undecided.
+
+| Figure | 0.6.0 | `72921f39` |
+|---|--:|--:|
+| A plain charge: CPU for a decision, in microseconds | 87.7 (86.3 to 98.6) | 92.1 (88.7 to 99.3) |
+| A plain charge: p99, in ms | 7.5 (6.4 to 8.5) | 7.1 (6.6 to 7.8) |
+| `last-drop`: CPU for a decision, in microseconds | 135.6 (134.5 to 140.1) | 142.6 (139.3 to 143.6) |
+| `last-drop`: the hot workspace's p99, in ms | 25.3 (22.5 to 34.6) | 33.5 (32.8 to 64.5) |
+| `last-drop`: the neighbours' p99, in ms | 11.9 (10.8 to 13.3) | 15.1 (15.0 to 17.9) |
+
+`last-drop` was slower in every pair. But the host was busier for the new build in every pair too, so these runs cannot separate the two.
+The drills `failover`, `roll` and `directory` each passed once on both builds.
+
+## The drills at `2a33c035`
+
+The method is the same, and all twelve audits were clean. The new build passed all six runs. Release 0.6.0 ended incomplete twice: once its load was not even, and once the steps outlasted the load.
+
+| Figure | 0.6.0 | `2a33c035` |
+|---|--:|--:|
+| `grow`: p99, in ms | 113 (113 to 134) | 111 (88 to 168) |
+| `grow`: the longest wait, in ms | 1,458 (1,409 to 1,532) | 905 (877 to 2,884) |
+| `hot`: CPU for a decision, in microseconds | 157 (149 to 166) | 164 (151 to 185) |
+| `hot`: the hot workspaces' p99, in ms | 8.7 (8.7 to 10.4) | 8.6 (8.3 to 10.0) |
