@@ -116,7 +116,11 @@ public final class ExportCommand extends RemoteCommand {
     } else if (lacksPurged) {
       err().println("purged workspaces are left out");
     }
-    return Objects.requireNonNullElse(only, all);
+    if (only == null) {
+      return all;
+    }
+    Set<String> listed = Set.copyOf(all);
+    return only.stream().filter(workspace -> !lacksPurged || listed.contains(workspace)).toList();
   }
 
   /** Only the ends of those periods are known, so any that ended later may have held --at. */

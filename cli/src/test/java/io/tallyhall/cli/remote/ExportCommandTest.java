@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,17 @@ class ExportCommandTest {
         .hasMessageContaining("--skip-purged");
   }
 
+  @Test
+  void oneThatWasSetAsideAndThenPurgedCanBeSkipped(@TempDir Path folder) throws IOException {
+    String window = "--ended-between 2027-01-03 2027-02-03 --skip-purged";
+    Path rest = folder.resolve("rest.json");
+    export(window + " --set-aside " + rest);
+    Files.writeString(rest, Files.readString(rest).replace("{ }", "{\"gone\": \"a hold\"}"));
+
+    assertThat(rest).content().contains("gone");
+    assertThat(export(window + " --only " + rest)).contains("rows: 0");
+  }
+
   private static String export(String options) throws IOException {
     var command = new ExportCommand();
     var said = new StringWriter();
@@ -56,6 +68,7 @@ class ExportCommandTest {
         new ScriptedNode(
             page -> {
               page.put("as_of", "2027-04-01T00:00:00Z").putArray("workspaces");
+              page.putArray("usage").addObject().put("workspace", "gone");
               page.putArray("purged_periods")
                   .addObject()
                   .put("ended_from", "2027-02-01T00:00:00Z")

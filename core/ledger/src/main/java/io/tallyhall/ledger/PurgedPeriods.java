@@ -26,7 +26,7 @@ public final class PurgedPeriods implements LedgerPart<PurgedPeriods> {
   }
 
   /** At home, just before the workspace is forgotten. */
-  void note(Account home, long nowMs) {
+  public void note(Account home, long nowMs) {
     for (Limit limit : home.limitSet().remembered()) {
       if (limit.lifetime() != null || limit.spec().windowMs() > 0) {
         continue;

@@ -62,6 +62,9 @@ public final class ImageMerger {
   /** Those of {@link #named} and {@link #open} whose home is lost. */
   private final Set<String> homeless = new HashSet<>();
 
+  /** Those of {@link #open} whose images are from before a purge, after which they began again. */
+  private final Set<String> begunAgain = new HashSet<>();
+
   private final Map<String, StoredVerdicts> verdicts = new HashMap<>();
   private final Map<String, AbsorbedHolders> absorbed = new HashMap<>();
   private final List<RestoreItem.OfRecord> copied = new ArrayList<>();
@@ -140,7 +143,9 @@ public final class ImageMerger {
     Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
     if (!used.last().equals(used.last().lastOfWorkspace())) {
       for (Account account : image.accounts().sharingHash(used.last())) {
-        if (account.isHome() && account.hasHadLimits() && used.contains(account.first())) {
+        if (account.isHome()
+            && used.contains(account.first())
+            && isOfThePresentLife(account, image)) {
           workspace(account.name()).addLaterLimits(account, image.timeMs());
         }
       }
@@ -243,13 +248,14 @@ public final class ImageMerger {
 
   private void addAccountsAndHolds(Ledger image, Bounds used, boolean handedOver) {
     Map<Position, WorkspaceMerger> bySlot = new HashMap<>();
+    Set<Position> purged = new HashSet<>();
     image
         .accounts()
         .scan(
             used.first(),
             account -> {
               boolean within = Bounds.ofWorkspace(account.slot()).overlaps(used);
-              if (within && account.hasHadLimits()) {
+              if (within && isOfThePresentLife(account, image)) {
                 WorkspaceMerger workspace = workspace(account.name());
                 replaceLostHome(workspace);
                 // An image from before a split may be used twice, but its counters count once.
@@ -263,6 +269,11 @@ public final class ImageMerger {
                   verdicts.put(account.name(), new StoredVerdicts(image, account));
                   absorbed.put(account.name(), account.absorbed());
                 }
+              } else if (within && begunAgain.contains(account.name())) {
+                purged.add(account.slot());
+                if (account.isHome()) {
+                  image.purgedPeriods().note(account, input.timeMs());
+                }
               }
               return within;
             });
@@ -272,8 +283,8 @@ public final class ImageMerger {
             used.first(),
             hold -> {
               boolean within = used.contains(hold.position());
-              if (within) {
-                Position slot = new Position(hold.position().workspace(), 0, hold.rank());
+              Position slot = new Position(hold.position().workspace(), 0, hold.rank());
+              if (within && !purged.contains(slot)) {
                 requireNonNull(bySlot.get(slot)).add(hold, image.timeMs(), handedOver);
               }
               return within;
@@ -303,7 +314,9 @@ public final class ImageMerger {
                   byHash.computeIfAbsent(
                       row.position().workspace(),
                       _ -> image.accounts().sharingHash(row.position()));
-              if (within && Subjects.limitsOf(row, image) != null) {
+              if (within
+                  && Subjects.limitsOf(row, image) != null
+                  && isOfThePresentLife(accounts.get(row.rank()), image)) {
                 MergedSubjects subjects = workspace(accounts.get(row.rank()).name()).subjects;
                 Optional.ofNullable(subjects.add(row, accounts.size() > 1, image.timeMs()))
                     .ifPresent(unchanged::add);
@@ -329,11 +342,11 @@ public final class ImageMerger {
       if (bounds.last().compareTo(used.last()) <= 0) {
         open.remove(name);
         homeless.remove(name);
+        begunAgain.remove(name);
         verdicts.remove(name);
         absorbed.remove(name);
         items.addAll(
             workspace.finish(
-                changes.getOrDefault(name, List.of()),
                 plans,
                 new KeyGaps(forgottenThroughMs, lostKeys, imageTimes, restoredAtMs),
                 behind.stream()
@@ -350,11 +363,30 @@ public final class ImageMerger {
     return changes.computeIfAbsent(workspace, _ -> new ArrayList<>());
   }
 
+  private boolean isOfThePresentLife(Account account, Ledger image) {
+    if (!account.hasHadLimits()) {
+      return false;
+    }
+    open.computeIfAbsent(account.name(), name -> begin(name, account.limitSet(), image.timeMs()));
+    return !begunAgain.contains(account.name());
+  }
+
   private WorkspaceMerger workspace(String name) {
-    return open.computeIfAbsent(
-        name,
-        _ ->
-            new WorkspaceMerger(
-                name, input, changes.getOrDefault(name, List.of()), report, evidence.formats()));
+    long imageMs = requireNonNull(imageTimes.floorEntry(Position.home(name))).getValue();
+    return open.computeIfAbsent(name, _ -> begin(name, LimitSet.EMPTY, imageMs));
+  }
+
+  /** With the lines of its present life. */
+  private WorkspaceMerger begin(String name, LimitSet imaged, long imageMs) {
+    List<LoggedChange> log = changes.getOrDefault(name, List.of());
+    PurgedLife purged = PurgedLife.of(imaged, imageMs, log, input.work().billsOf(name));
+    if (purged.hasTheImage()) {
+      begunAgain.add(name);
+    }
+    for (int left = input.work().forget(name, purged); left > 0; left--) {
+      report.count(MergeReport.Fate.OLDER_THAN_KEYS);
+    }
+    List<LoggedChange> present = log.stream().filter(line -> !purged.has(line)).toList();
+    return new WorkspaceMerger(name, input, present, report, evidence.formats());
   }
 }

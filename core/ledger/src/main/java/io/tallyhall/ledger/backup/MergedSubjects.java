@@ -163,7 +163,7 @@ final class MergedSubjects {
   /** If not, the override has lapsed, or else the backup has it. */
   private static boolean isLiveSince(Limit limit, long timeMs) {
     return limit.createdAtMs() <= timeMs
-        && limit.pauses().spans().stream().allMatch(pause -> pause.startMs() < timeMs);
+        && limit.pauses().spans().stream().allMatch(pause -> pause.endMs() <= timeMs);
   }
 
   void hold(Hold hold) {

@@ -1,8 +1,6 @@
 package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Rules;
-import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -86,9 +84,6 @@ final class MissingChanges {
     Map<String, List<TimedChange>> byName = new TreeMap<>();
     for (ChangeLine line : eachOnce(log, clocks)) {
       TimedChange change = clocks.timed(line);
-      if (isOfAPurgedLife(change)) {
-        continue;
-      }
       if (change.throughMs() < clocks.restoredAtMs) {
         // That restore made it or undid it, and its version may have been given out again.
         superseded.add(change);
@@ -148,15 +143,6 @@ final class MissingChanges {
       }
     }
     return once;
-  }
-
-  /** A purge takes over a day, and the workspace has had no limit in the day after that line. */
-  private boolean isOfAPurgedLife(TimedChange change) {
-    long beganMs =
-        budgets.imagedLimits().remembered().stream()
-            .mapToLong(Limit::createdAtMs)
-            .reduce(clocks.imageMs, Math::min);
-    return change.throughMs() + Rules.MAX_TTL_MS < beganMs;
   }
 
   private void addName(String name, List<TimedChange> lines) {

@@ -31,6 +31,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -252,7 +253,7 @@ public final class WorkLog {
   public void encode(Consumer<byte[]> pieces) {
     for (String workspace : workspaces()) {
       List<WorkLine> lines = new ArrayList<>();
-      byWorkspace.getOrDefault(workspace, List.of()).forEach(line -> lines.addAll(totalsOf(line)));
+      billsOf(workspace).forEach(line -> lines.addAll(totalsOf(line)));
       lines.addAll(releasesOf(workspace));
       lines.addAll(refundsOf(workspace));
       for (WorkLine line : lines) {
@@ -275,6 +276,27 @@ public final class WorkLog {
     all.addAll(releases.keySet());
     all.addAll(refunds.keySet());
     return all;
+  }
+
+  /** One line for each key that billed, in order of time. */
+  List<WorkLine> billsOf(String workspace) {
+    return byWorkspace.getOrDefault(workspace, List.of());
+  }
+
+  /** Leaves out the workspace's lines of that life. Returns how many bills and refunds they are. */
+  int forget(String workspace, PurgedLife life) {
+    Predicate<WorkLine> isOfIt =
+        line ->
+            life.has(
+                line,
+                recordAt(line.position()) != null
+                    || !additionsAt(line.position()).isEmpty()
+                    || hasRefund(line));
+    int before = billsOf(workspace).size() + refundsOf(workspace).size();
+    Stream.of(billsOf(workspace), refundsOf(workspace), releasesOf(workspace))
+        .filter(lines -> !lines.isEmpty())
+        .forEach(lines -> lines.removeIf(isOfIt));
+    return before - billsOf(workspace).size() - refundsOf(workspace).size();
   }
 
   Collection<WorkLine> refundsOf(String workspace) {
@@ -338,7 +360,7 @@ public final class WorkLog {
    * lack it, beside the record of its work, since ranges are copied at different times.
    */
   void releaseRecordedHolds(String workspace, LimitSet limits) {
-    for (WorkLine line : byWorkspace.getOrDefault(workspace, List.of())) {
+    for (WorkLine line : billsOf(workspace)) {
       if (line.op() == Op.COMMIT && wasRecordedInstead(line, limits)) {
         releasesIn(workspace)
             .putIfAbsent(
@@ -403,7 +425,7 @@ public final class WorkLog {
       Function<Position, @Nullable Hold> holds,
       ReportedWork reported) {
     List<WorkLine> calls = new ArrayList<>();
-    for (WorkLine line : byWorkspace.getOrDefault(workspace, List.of())) {
+    for (WorkLine line : billsOf(workspace)) {
       Hold hold = holds.apply(line.position());
       List<WorkLine> bills = reported.billsOf(line, hold);
       if (bills != null) {
@@ -504,8 +526,7 @@ public final class WorkLog {
 
   /** The parties of the lines, and of the records of their keys. */
   Stream<Party> partiesOf(String workspace) {
-    return Stream.concat(
-            byWorkspace.getOrDefault(workspace, List.of()).stream(), refundsOf(workspace).stream())
+    return Stream.concat(billsOf(workspace).stream(), refundsOf(workspace).stream())
         .map(line -> Details.partyOf(detailsOf(line, null)));
   }
 

@@ -116,8 +116,7 @@ final class WorkspaceMerger {
    *
    * @param unsureSinceMs usage since then may be missing though its keys are there, or the reverse
    */
-  List<RestoreItem> finish(
-      List<LoggedChange> changes, PlanHistory plans, KeyGaps gaps, long unsureSinceMs) {
+  List<RestoreItem> finish(PlanHistory plans, KeyGaps gaps, long unsureSinceMs) {
     // Before the calendar is asked, so that its periods are fitted to these too.
     holds.values().forEach(each -> budgets.periods().of(each.hold));
     input.work().releaseRecordedHolds(name, budgets.limitSet());
@@ -126,7 +125,7 @@ final class WorkspaceMerger {
     List<WorkLine> lines = input.work().callsOf(name, budgets.limitSet(), this::holdAt, reported);
     WorkBiller biller = new WorkBiller(budgets, input, gaps, doubts, reported, subjects);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
-    ChangeKeys changeKeys = replay(changes, plans, work, gaps);
+    ChangeKeys changeKeys = replay(plans, work, gaps);
     report.changes += subjects.replayOverrides(input, gaps, doubts, report);
     boolean unsure =
         unsureSinceMs < Long.MAX_VALUE || work.stream().anyMatch(it -> it.fate == Fate.IN_DOUBT);
@@ -182,8 +181,7 @@ final class WorkspaceMerger {
     return released;
   }
 
-  private ChangeKeys replay(
-      List<LoggedChange> changes, PlanHistory plans, List<Judged> work, KeyGaps gaps) {
+  private ChangeKeys replay(PlanHistory plans, List<Judged> work, KeyGaps gaps) {
     List<WorkLine> toBill = work.stream().filter(Judged::getsRecord).map(Judged::line).toList();
     long firstMs = work.isEmpty() ? input.timeMs() : work.getFirst().line.timeMs();
     long imageMs = Math.max(budgets.homes().timeMs(), gaps.imageTimeMsAt(Position.home(name)));
@@ -206,19 +204,11 @@ final class WorkspaceMerger {
                     new ChangeKeys(input.work(), 0),
                     clocks,
                     new Doubts(),
-                    changes)
+                    log)
                 .leadsTo(newest.settings(), toBill);
     var ofWorkspace =
         new WorkspaceReplay(
-            name,
-            input,
-            plans,
-            budgets,
-            startsAtHome ? home : newest,
-            keys,
-            clocks,
-            doubts,
-            changes);
+            name, input, plans, budgets, startsAtHome ? home : newest, keys, clocks, doubts, log);
     List<LoggedChange> expanded = ofWorkspace.expand(toBill, report);
     new ChangeReplay(budgets, keys, doubts, report, input.nowMs())
         .replay(expanded, ofWorkspace.clocks(), new ChangeDates(input, budgets, toBill, firstMs));

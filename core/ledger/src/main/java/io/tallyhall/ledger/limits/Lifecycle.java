@@ -41,7 +41,7 @@ public record Lifecycle(Stage stage, long nextStageAtMs, int forgottenLimits) {
     return stage == Stage.FORGOTTEN;
   }
 
-  boolean isPurging() {
+  public boolean isPurging() {
     return stage == Stage.SETTLING || stage == Stage.EXPIRING;
   }
 
