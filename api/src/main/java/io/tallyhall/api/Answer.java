@@ -271,8 +271,22 @@ public sealed interface Answer {
   /**
    * The present usage, and how credit, rollover and a waiting change will alter its room if nothing
    * more is spent.
+   *
+   * @param narrowed the limits whose room may grow as holds of other periods end
+   * @param openFromMs when the workspace's suspension ends; 0 if it has none
+   * @param openUntilMs when it will be suspended
    */
-  record Outlook(List<LimitUsage> limits, List<RoomAhead> ahead) implements Ok {}
+  record Outlook(
+      List<LimitUsage> limits,
+      List<RoomAhead> ahead,
+      List<String> narrowed,
+      long openFromMs,
+      long openUntilMs)
+      implements Ok {
+    public Outlook(List<LimitUsage> limits, List<RoomAhead> ahead) {
+      this(limits, ahead, List.of(), 0, NEVER);
+    }
+  }
 
   record Balances(List<Balance> grants) implements Ok {}
 

@@ -72,7 +72,10 @@ final class CreditCodec implements FeatureCodec {
           .list(
               a.ahead(),
               (it, to) ->
-                  to.string(it.name()).string(it.meter()).varint(it.fromMs()).varint(it.room()));
+                  to.string(it.name()).string(it.meter()).varint(it.fromMs()).varint(it.room()))
+          .list(a.narrowed(), (name, to) -> to.string(name))
+          .varint(a.openFromMs())
+          .varint(a.openUntilMs());
     } else if (answer instanceof Answer.TakenBack a) {
       out.u8(TAKEN_BACK).varint(a.amount()).bool(a.replayed());
     } else {
@@ -95,7 +98,10 @@ final class CreditCodec implements FeatureCodec {
               in.list(from -> LimitUsage.read(LimitUsage.Form.WHOLE, from)),
               in.list(
                   from ->
-                      new RoomAhead(from.string(), from.string(), from.varint(), from.varint())));
+                      new RoomAhead(from.string(), from.string(), from.varint(), from.varint())),
+              in.list(ByteReader::string),
+              in.varint(),
+              in.varint());
       case TAKEN_BACK -> new Answer.TakenBack(in.varint(), in.bool());
       default -> null;
     };

@@ -220,7 +220,10 @@ class FramesTest {
           new Answer.Balances(List.of(new Answer.Balance("k", 4, 5, 3))),
           new Answer.Outlook(
               List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7)),
-              List.of(new RoomAhead("a", "b", 6, 9))),
+              List.of(new RoomAhead("a", "b", 6, 9)),
+              List.of("a"),
+              2,
+              3),
           new Answer.Usage(
               List.of(
                   new LimitUsage(

@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -188,6 +193,46 @@ class LateChangeTest {
   }
 
   @Test
+  void aPlanThatWasHeldUpCannotTakeTheDefaultFromALaterOne() {
+    PlanChange heldUp = asDefault("old");
+    assertThat(rig.ask(asDefault("new")).status()).isEqualTo(Status.OK);
+
+    assertThat(rig.ask(heldUp).status()).isEqualTo(Status.BUSY);
+    assertThat(rig.ask(asDefault("old")).status()).isEqualTo(Status.OK);
+  }
+
+  private PlanChange asDefault(String name) {
+    PlanChange put = PlanChange.put(Plan.of(name, sized("tokens", 7).terms()), true, 0);
+    return put.withTicket(ticket(new Request.TakeTicket(put.workspace())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void anOverrideThatWasHeldUpEndsWithItsLimit(int ranges) {
+    LimitSpec each = LimitSpec.of("seats", PeriodKind.MONTH).withPer(Per.SUBJECT);
+    var put = new Request.PutLimit(SHOP, "seats", each, 100, null, 0);
+    var raise = new SetOverride(SHOP, Party.of("ann"), "seats", 9_000L, 0);
+    var take = new Request.TakeTicket(SHOP, raise.party());
+    rig.ask(put);
+    if (ranges > 1) {
+      rig.split(ranges);
+      rig.settle();
+    }
+    Request heldUp = raise.withTicket(ticket(take));
+    rig.ask(new Request.DeleteLimit(SHOP, "seats", null, 0));
+    rig.ask(put);
+
+    assertThat(rig.ask(heldUp).status()).isEqualTo(Status.BUSY);
+    Request inTime = raise.withTicket(ticket(take));
+    rig.ask(new Request.PutLimit(SHOP, "seats", each, 200, null, 0));
+    assertThat(rig.ask(inTime).status()).isEqualTo(Status.OK);
+  }
+
+  private long ticket(Request.TakeTicket request) {
+    return ((Answer.Ticket) rig.ask(request)).number();
+  }
+
+  @Test
   void aTicketIsGoodOnlyInTheTermThatGaveIt() {
     Request.LimitChange heldUp = ticketed(sized("tokens", 7));
     assertThat(rig.ask(heldUp.withTicket(heldUp.ticket() + 1)).status()).isEqualTo(Status.BUSY);
@@ -310,7 +355,7 @@ class LateChangeTest {
   }
 
   private Request.LimitChange ticketed(Request.LimitChange change) {
-    return change.withTicket(((Answer.Ticket) rig.ask(new Request.TakeTicket(SHOP))).number());
+    return change.withTicket(ticket(new Request.TakeTicket(SHOP)));
   }
 
   private static List<Request> manyChanges() {

@@ -46,6 +46,13 @@ public final class ChangeTickets {
     return given != 0 && given < lastUsed.get(subject);
   }
 
+  /** For a subject that stands for a state: every ticket from before it was seen is overtaken. */
+  public void noteIfNew(long subject) {
+    if (!lastUsed.containsKey(subject)) {
+      note(subject, next());
+    }
+  }
+
   /** For a change that has just been let in, and that touches this subject too. */
   public void note(long subject, long given) {
     lastUsed.putAndMoveToLast(

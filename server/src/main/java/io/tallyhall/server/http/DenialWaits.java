@@ -71,6 +71,10 @@ final class DenialWaits {
   private record Reading(@Nullable Answer usage, @Nullable List<Answer.OpenHold> holds) {
     static final Reading NONE = new Reading(null, null);
 
+    boolean foresees() {
+      return usage instanceof Answer.Outlook;
+    }
+
     Answer.@Nullable Outlook outlook() {
       return switch (usage) {
         case Answer.Outlook outlook -> outlook;
@@ -103,9 +107,6 @@ final class DenialWaits {
   /** In milliseconds; empty if no wait helps. */
   CompletableFuture<OptionalLong> find(
       Request.Decide request, Answer.Denied denied, Reader reader) {
-    if (denied.suspended()) {
-      return completedFuture(OptionalLong.empty());
-    }
     Denials ofWorkspace = count(request.workspace());
     Denials ofParty =
         request.party().isNone() ? null : count(request.workspace() + "\n" + request.party());
@@ -119,9 +120,13 @@ final class DenialWaits {
                       ? completedFuture(Reading.NONE)
                       : fresh(ofParty, () -> readParty(request, reader)),
                   (whole, own) ->
-                      partyDenied
-                          ? waitFor(request, own, whole, nowMs)
-                          : waitFor(request, whole, own, nowMs));
+                      denied.suspended() && !denied.replayed() && !whole.foresees()
+                          ? OptionalLong.empty()
+                          : waitFor(
+                              request,
+                              partyDenied ? own : whole,
+                              partyDenied ? whole : own,
+                              nowMs));
         };
     if (!denied.replayed()) {
       return from.apply(denied.decidedAtMs());
@@ -194,16 +199,18 @@ final class DenialWaits {
               Answer.Outlook outlook = reading.outlook();
               return outlook != null
                       && (shared
-                          ? outlook.limits().stream().anyMatch(limit -> limit.held() > 0)
-                          : needsHolds(request, outlook.limits()))
+                          ? !outlook.narrowed().isEmpty()
+                              || outlook.limits().stream().anyMatch(limit -> limit.held() > 0)
+                          : needsHolds(request, outlook, outlook.limits()))
                   ? holdsFor(denials, request.workspace(), reader)
                       .thenApply(holds -> new Reading(answer, holds))
                   : completedFuture(reading);
             });
   }
 
-  private static boolean needsHolds(Request.Decide request, List<LimitUsage> rows) {
-    return new RoomForecast(rows, List.of(), request.amounts()).needsHolds();
+  private static boolean needsHolds(
+      Request.Decide request, Answer.Outlook outlook, List<LimitUsage> rows) {
+    return new RoomForecast(rows, List.of(), outlook.narrowed(), request.amounts()).needsHolds();
   }
 
   private CompletableFuture<@Nullable List<Answer.OpenHold>> holdsFor(
@@ -228,23 +235,32 @@ final class DenialWaits {
     List<LimitUsage> rows = new ArrayList<>();
     List<RoomAhead> ahead = new ArrayList<>();
     List<Answer.OpenHold> holds = List.of();
+    List<String> narrowed = new ArrayList<>();
     long leastWaitMs = 0;
+    long fromMs = nowMs;
+    long untilMs = Answer.NEVER;
     for (Reading reading : List.of(denying, other)) {
       Answer.Outlook outlook = reading.outlook();
       if (outlook != null) {
         for (LimitUsage row : outlook.limits()) {
-          if (reading.holds == null && needsHolds(request, List.of(row))) {
+          if (reading.holds == null && needsHolds(request, outlook, List.of(row))) {
             leastWaitMs = UNKNOWN_WAIT_MS;
           } else {
             rows.add(row);
           }
         }
         ahead.addAll(outlook.ahead());
+        narrowed.addAll(outlook.narrowed());
+        fromMs = Math.max(fromMs, outlook.openFromMs());
+        untilMs = Math.min(untilMs, outlook.openUntilMs());
         holds = requireNonNullElse(reading.holds, holds);
       }
     }
-    long atMs = new RoomForecast(rows, ahead, request.amounts()).fitsAtMs(holds, nowMs);
-    return atMs == Answer.NEVER
+    long atMs =
+        fromMs == Answer.NEVER
+            ? fromMs
+            : new RoomForecast(rows, ahead, narrowed, request.amounts()).fitsAtMs(holds, fromMs);
+    return atMs >= untilMs
         ? OptionalLong.empty()
         : OptionalLong.of(Math.max(leastWaitMs, atMs - nowMs));
   }

@@ -11,8 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** When amounts will fit every limit at once, if nobody spends or changes anything meanwhile. */
-record RoomForecast(List<LimitUsage> usage, List<RoomAhead> ahead, Amounts amounts) {
+/**
+ * When amounts will fit every limit at once, if nobody spends or changes anything meanwhile.
+ *
+ * @param narrowed see {@link Answer.Outlook}
+ */
+record RoomForecast(
+    List<LimitUsage> usage, List<RoomAhead> ahead, List<String> narrowed, Amounts amounts) {
   /** By then an expired hold can cause no denial. */
   static final long EXPIRY_SLACK_MS = 250;
 
@@ -37,9 +42,11 @@ record RoomForecast(List<LimitUsage> usage, List<RoomAhead> ahead, Amounts amoun
   /** Whether the time depends on when holds expire. */
   boolean needsHolds() {
     return usage.stream()
-        .anyMatch(
-            limit ->
-                limit.window() == null && missing(limit) > 0 && missing(limit) <= limit.held());
+        .anyMatch(limit -> limit.window() == null && missing(limit) > 0 && mayHoldsHelp(limit));
+  }
+
+  private boolean mayHoldsHelp(LimitUsage limit) {
+    return missing(limit) <= limit.held() || narrowed.contains(limit.name());
   }
 
   /** Or {@link Answer#NEVER}. {@code holds} may be only some of the open ones. */
@@ -73,25 +80,42 @@ record RoomForecast(List<LimitUsage> usage, List<RoomAhead> ahead, Amounts amoun
     }
     Window window = limit.window();
     if (window != null) {
-      // Holds mostly become work, so where they alone are in the way, only asking again can tell.
+      // Holds mostly become work, so where they have to end, only asking again can tell.
+      long toLeave = missing(limit) - (missing(limit) > limit.inWindow() ? limit.held() : 0);
+      long leftAtMs =
+          toLeave <= 0 ? 0 : window.fallsToAtMs(Math.max(0, limit.inWindow() - toLeave));
       return amounts.get(limit.meter()) > limit.nextLimit()
           ? Answer.NEVER
-          : Math.max(nowMs + 1, window.fallsToAtMs(Math.max(0, limit.inWindow() - missing(limit))));
+          : Math.max(nowMs + 1, leftAtMs);
     }
-    return missing(limit) > limit.held()
-        ? limit.periodEndMs()
-        : Math.min(limit.periodEndMs(), freedAtMs(limit, missing(limit), holds, nowMs));
+    boolean areEnough =
+        missing(limit) <= limit.held()
+            || missing(limit)
+                <= holdsOn(limit, holds).stream()
+                    .mapToDouble(hold -> hold.amounts().get(limit.meter()))
+                    .sum();
+    return mayHoldsHelp(limit) && areEnough
+        ? Math.min(limit.periodEndMs(), freedAtMs(limit, missing(limit), holds, nowMs))
+        : limit.periodEndMs();
+  }
+
+  /** Those that may take its room, in the order of their expiry. */
+  private List<Answer.OpenHold> holdsOn(LimitUsage limit, List<Answer.OpenHold> holds) {
+    return holds.stream()
+        .filter(hold -> narrowed.contains(limit.name()) || isInThePeriod(hold, limit))
+        .filter(hold -> hold.amounts().get(limit.meter()) > 0)
+        .sorted(Comparator.comparingLong(Answer.OpenHold::expiresAtMs))
+        .toList();
+  }
+
+  private static boolean isInThePeriod(Answer.OpenHold hold, LimitUsage limit) {
+    return hold.decidedAtMs() >= limit.periodStartMs()
+        && (hold.limits() == null || hold.limits().contains(limit.name()));
   }
 
   /** If the holds that were read do not free enough, their last expiry stands for the rest. */
   private long freedAtMs(LimitUsage limit, long needed, List<Answer.OpenHold> holds, long nowMs) {
-    List<Answer.OpenHold> inTheWay =
-        holds.stream()
-            .filter(hold -> hold.decidedAtMs() >= limit.periodStartMs())
-            .filter(hold -> hold.limits() == null || hold.limits().contains(limit.name()))
-            .filter(hold -> hold.amounts().get(limit.meter()) > 0)
-            .sorted(Comparator.comparingLong(Answer.OpenHold::expiresAtMs))
-            .toList();
+    List<Answer.OpenHold> inTheWay = holdsOn(limit, holds);
     long atMs = nowMs;
     long missing = needed;
     for (int i = 0; i < inTheWay.size() && missing > 0; i++) {

@@ -34,6 +34,9 @@ class DenialWaitsTest {
   private @Nullable List<LimitUsage> usage;
   private List<LimitUsage> usageOfAnn = List.of();
   private @Nullable List<RoomAhead> ahead = List.of();
+  private List<String> narrowed = List.of();
+  private long openFromMs;
+  private long openUntilMs = Answer.NEVER;
   private Answer checked = new Answer.Allowed(NOW, null, false);
 
   @Test
@@ -56,6 +59,29 @@ class DenialWaitsTest {
     assertThat(waitFor(1)).as("a lifetime limit").isEmpty();
     usage = List.of(limit(20, 0, 0, 4, MINUTE), limit(10, 10, 0, 10, MONTH));
     assertThat(waitFor(5)).as("a grant that ends before the month does").isEmpty();
+  }
+
+  @Test
+  void aHoldOfAnEarlierPeriodMayBeAllThatIsInTheWay() {
+    usage = List.of(limit(0, 0, 0, 10, MONTH));
+    holds.add(new Answer.OpenHold("h", Amounts.of("t", 8), 0, NOW + 4_000, List.of()));
+    assertThat(waitFor(5)).hasValue(MONTH);
+    narrowed = List.of("l");
+    assertThat(waitFor(5)).hasValue(4_000 + SLACK);
+    assertThat(waitFor(9)).hasValue(MONTH);
+  }
+
+  @Test
+  void aWaitLiesOutsideAScheduledSuspension() {
+    usage = List.of(limit(10, 8, 0, 10, MONTH));
+    openFromMs = NOW + 4_000;
+    assertThat(waitFor(2)).hasValue(4_000);
+    assertThat(waitFor(3)).hasValue(MONTH);
+    openFromMs = Answer.NEVER;
+    assertThat(waitFor(2)).isEmpty();
+    openFromMs = 0;
+    openUntilMs = NOW + 4_000;
+    assertThat(waitFor(3)).isEmpty();
   }
 
   @Test
@@ -225,7 +251,7 @@ class DenialWaitsTest {
       reply.accept(
           ahead == null
               ? new Answer.Refused(Status.INVALID, "unknown tag")
-              : new Answer.Outlook(usage, ahead));
+              : new Answer.Outlook(usage, ahead, narrowed, openFromMs, openUntilMs));
     } else if (usage != null) {
       reply.accept(new Answer.Usage(usage));
     }

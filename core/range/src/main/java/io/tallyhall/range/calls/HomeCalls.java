@@ -15,7 +15,6 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
-import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.ReadStep;
@@ -158,10 +157,8 @@ public final class HomeCalls {
         });
   }
 
-  /** It needs neither the time nor the log: a deposed leader's ticket is good nowhere. */
-  public void giveTicket(RangeAttempt attempt) {
-    LeaderContext node = term.node();
-    attempt.reply(new Answer.Ticket(node.tickets().next(node.nanos())));
+  public void giveTicket(RangeAttempt attempt, Request.TakeTicket request) {
+    attempt.reply(new Answer.Ticket(ChangeOrder.giveTicket(term, request)));
   }
 
   public void change(RangeAttempt attempt, Request.OnWorkspace request) {

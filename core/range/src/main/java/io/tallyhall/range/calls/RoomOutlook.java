@@ -67,7 +67,18 @@ final class RoomOutlook {
     }
     puts.forEach(put -> putAndPassTime(walletOf(limitOf(put)), put));
     change.deletes().forEach(name -> ahead.add(RoomAhead.unbounded(name, "", changeMs)));
-    return new Answer.Outlook(rows, ahead);
+    List<String> narrowed = rows.stream().map(LimitUsage::name).filter(this::isNarrowed).toList();
+    boolean willBeSuspended = change.settings().isSuspended();
+    return account.limitSet().settings().isSuspended()
+        ? new Answer.Outlook(
+            rows, ahead, narrowed, willBeSuspended ? Answer.NEVER : changeMs, Answer.NEVER)
+        : new Answer.Outlook(rows, ahead, narrowed, 0, willBeSuspended ? changeMs : Answer.NEVER);
+  }
+
+  private boolean isNarrowed(String name) {
+    Limit live = account.limitSet().live(name);
+    Wallet wallet = live == null ? null : account.wallets().openFor(live);
+    return wallet != null && wallet.outlook().hasHoldsInOtherPeriods();
   }
 
   private Wallet walletOf(Limit live, LimitUsage row) {

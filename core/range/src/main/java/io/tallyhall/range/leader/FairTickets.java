@@ -102,6 +102,11 @@ public final class FairTickets {
     tickets.note(subject, ticket);
   }
 
+  /** See {@link ChangeTickets#noteIfNew}. */
+  public void noteIfNew(long subject) {
+    tickets.noteIfNew(subject);
+  }
+
   /** Only a ticket that was taken after a refusal shows a caller who is still there. */
   private void noteLoss(long limit, @Nullable Loss last, long ageNanos, long nowNanos) {
     var loss = new Loss(nowNanos, ageNanos, 0, 0);
