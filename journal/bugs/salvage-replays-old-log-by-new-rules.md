@@ -9,5 +9,6 @@
 **Fix.** In `FormatEvidence`, the line also dates the time before an image. Without a line, a restore that replays a lost range asks for one if any image has a limit from an older format.
 
 Asking after every loss was rejected, since a cluster that was founded on 0.7.0 has no upgrade to date. So if no limit from before the upgrade has survived, only the log can tell of it.
+A mark in each ledger that it once had an older format would not help either. A new cluster begins at format 5 and rises once its nodes have met, so it could have that mark too.
 
 **Tests.** `FormatsTest.soDoesEachCallOfALostRangeWhenTheOthersWereUpgraded` and `aLostRangeNeedsAFormatLineIfAnotherShowsAnUpgrade`.

@@ -319,11 +319,16 @@ class PlansTest {
     assertThat(rig.ask(Request.Decide.check(SHOP, tokens(100))).status()).isEqualTo(Status.ALLOWED);
     assertThat(rig.ask(Request.Decide.check(SHOP, Amounts.of("typo", 1))).status())
         .isEqualTo(Status.NO_LIMIT);
-    assertThat(rig.ask(Request.Decide.check(SHOP, tokens(101))))
-        .isInstanceOf(Answer.Denied.class)
-        .usingRecursiveComparison()
-        .ignoringFields("decidedAtMs")
-        .isEqualTo(rig.charge("k", 101));
+    assertACheckIsDeniedAsTheFirstCallIs(rig);
+  }
+
+  /** The call waits a millisecond after the plan that it brings. */
+  private static void assertACheckIsDeniedAsTheFirstCallIs(Rig rig) {
+    var checked = (Answer.Denied) rig.ask(Request.Decide.check(SHOP, tokens(101)));
+    assertThat(checked.decidedAtMs()).isEqualTo(rig.millis());
+    var charged = (Answer.Denied) rig.charge("k", 101);
+    assertThat(charged.decidedAtMs()).isBetween(checked.decidedAtMs(), rig.millis());
+    assertThat(checked).usingRecursiveComparison().ignoringFields("decidedAtMs").isEqualTo(charged);
   }
 
   @ParameterizedTest
@@ -334,11 +339,7 @@ class PlansTest {
     rig.ask(WorkspaceChange.put(SHOP, new WorkspaceEdit(null, anchor, null, null, suspended), 0));
     rig.ask(PlanChange.put(FREE, true, 0));
 
-    assertThat(rig.ask(Request.Decide.check(SHOP, tokens(101))))
-        .isInstanceOf(Answer.Denied.class)
-        .usingRecursiveComparison()
-        .ignoringFields("decidedAtMs")
-        .isEqualTo(rig.charge("k", 101));
+    assertACheckIsDeniedAsTheFirstCallIs(rig);
   }
 
   @Test

@@ -85,6 +85,17 @@ class FormatsTest {
         .allMatch(it -> it.missing().startsWith("a format line"));
   }
 
+  @Test
+  @ExpectedToFail("its images are those of a cluster that was founded on 0.7.0")
+  void soItDoesIfTheOthersGotTheirLimitsAfterTheUpgrade() {
+    long billedByTheOldCluster = 700;
+
+    assertThat(lostLimitAfter(7, List.of()))
+        .satisfiesAnyOf(
+            limit -> assertThat(limit).isEqualTo(billedByTheOldCluster),
+            _ -> assertThat(report.undetermined()).isNotEmpty());
+  }
+
   private long lostLimitAfter(int firstFormat, List<LoggedChange> formats) {
     Position other = Position.home("other");
     Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
