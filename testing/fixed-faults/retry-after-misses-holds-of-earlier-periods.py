@@ -19,11 +19,7 @@ TRIGGER = not os.environ.get("CONTROL")
 
 
 def iso(t):
-    return (
-        datetime.fromtimestamp(t, UTC)
-        .isoformat(timespec="milliseconds")
-        .replace("+00:00", "Z")
-    )
+    return datetime.fromtimestamp(t, UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
 def ok(answer):

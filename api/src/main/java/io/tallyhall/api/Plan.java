@@ -42,17 +42,6 @@ public record Plan(String name, List<PlanLimit> limits, boolean itemise, long ve
     return limits.stream().filter(limit -> limit.name().equals(limitName)).findAny().orElse(null);
   }
 
-  /** The first of these meters that none of its limits caps, if there is one. */
-  public @Nullable String uncappedMeter(Amounts amounts) {
-    for (int i = 0; i < amounts.size(); i++) {
-      String meter = amounts.meter(i);
-      if (limits.stream().noneMatch(limit -> limit.spec().meter().equals(meter))) {
-        return meter;
-      }
-    }
-    return null;
-  }
-
   public void write(ByteWriter out) {
     out.string(name).list(limits, PlanLimit::write).bool(itemise).varint(version);
   }

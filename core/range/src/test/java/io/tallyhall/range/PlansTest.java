@@ -322,6 +322,17 @@ class PlansTest {
     assertACheckIsDeniedAsTheFirstCallIs(rig);
   }
 
+  @Test
+  void anInvalidFirstCallBringsNoPlan() {
+    Rig rig = new Rig();
+    var streams = new PlanLimit("tokens", LimitSpec.of("tokens", PeriodKind.CONCURRENT), 5);
+    rig.ask(PlanChange.put(Plan.of("free", streams), true, 0));
+
+    assertThat(rig.charge("k", 1).status()).isEqualTo(Status.INVALID);
+    assertThat(rig.ask(new Request.ListLimits(SHOP)).status()).isEqualTo(Status.NOT_FOUND);
+    assertThat(rig.reserve("k", 1, 1_000).status()).isEqualTo(Status.ALLOWED);
+  }
+
   /** The call waits a millisecond after the plan that it brings. */
   private static void assertACheckIsDeniedAsTheFirstCallIs(Rig rig) {
     var checked = (Answer.Denied) rig.ask(Request.Decide.check(SHOP, tokens(101)));

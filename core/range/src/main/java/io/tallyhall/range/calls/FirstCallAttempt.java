@@ -2,13 +2,14 @@ package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Plan;
+import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.plans.PlanFetcher;
 import org.jspecify.annotations.Nullable;
 
 /** A new key's call on a workspace that has never had a limit, and so gets the default plan. */
 final class FirstCallAttempt extends KeyAttempt implements PlanFetcher.Waiter {
-  private @Nullable String uncappedByPlan;
+  private @Nullable Answer refusedByPlan;
 
   FirstCallAttempt(KeyCalls calls, RangeAttempt attempt) {
     super(calls, attempt);
@@ -18,14 +19,18 @@ final class FirstCallAttempt extends KeyAttempt implements PlanFetcher.Waiter {
     calls.plans.defaultPlan().fetch(this);
   }
 
-  /** A call that the plan would answer {@code no_limit} changes nothing. */
+  /** A call that the plan would answer {@code no_limit} or {@code invalid} changes nothing. */
   @Override
   public void fetched(@Nullable Plan plan) {
     if (!stillOwned()) {
       return;
     }
-    uncappedByPlan = plan == null ? null : plan.uncappedMeter(request.amounts());
-    if (plan == null || uncappedByPlan != null) {
+    Account account = term.ledger().accounts().find(attempt.position(), request.workspace());
+    refusedByPlan =
+        plan == null || (account != null && !account.limitSet().takesDefaultPlan())
+            ? null
+            : Replies.refusalByLimits(request, FirstCheck.limitsBy(plan, account, term));
+    if (plan == null || refusedByPlan != null) {
       propose(null);
     } else {
       calls
@@ -37,8 +42,8 @@ final class FirstCallAttempt extends KeyAttempt implements PlanFetcher.Waiter {
 
   @Override
   @Nullable Answer refusalByLimits() {
-    return uncappedByPlan != null && limitSet().takesDefaultPlan()
-        ? Replies.noLimit(uncappedByPlan)
+    return refusedByPlan != null && limitSet().takesDefaultPlan()
+        ? refusedByPlan
         : super.refusalByLimits();
   }
 

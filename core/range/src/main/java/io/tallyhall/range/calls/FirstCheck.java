@@ -6,6 +6,7 @@ import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.limits.ChangeRule;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Transition;
@@ -14,7 +15,6 @@ import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.ReadStep;
 import io.tallyhall.range.plans.PlanFetcher;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,24 +39,30 @@ record FirstCheck(LeaderTerm term, RangeAttempt attempt, Request.Decide request)
       return null;
     }
     long nowMs = term.ledger().timeMs();
-    LimitSet unused = account == null ? LimitSet.EMPTY : account.limitSet();
-    List<PlanLimit> limits =
-        plan == null
-            ? List.of()
-            : Transition.ofDefault(ChangeRule.of(term.node().usesFormat7()), unused, plan).puts();
-    for (PlanLimit limit : limits) {
-      unused = unused.with(unused.afterPut(limit.name(), limit.spec(), limit.size(), nowMs));
-    }
+    LimitSet unused = limitsBy(plan, account, term);
     Answer refusal = Replies.refusalByLimits(request, unused);
     if (refusal != null) {
       return refusal;
     }
-    return unused.isSuspended() ? Answer.Denied.bySuspension(nowMs, false) : judge(limits, nowMs);
+    return unused.isSuspended() ? Answer.Denied.bySuspension(nowMs, false) : judge(unused, nowMs);
   }
 
-  private Answer judge(List<PlanLimit> limits, long nowMs) {
+  /** Those that the workspace would have once it had got that default plan. */
+  static LimitSet limitsBy(@Nullable Plan plan, @Nullable Account account, LeaderTerm term) {
+    LimitSet limits = account == null ? LimitSet.EMPTY : account.limitSet();
+    if (plan != null) {
+      long nowMs = term.ledger().timeMs();
+      for (PlanLimit put :
+          Transition.ofDefault(ChangeRule.of(term.node().usesFormat7()), limits, plan).puts()) {
+        limits = limits.with(limits.afterPut(put.name(), put.spec(), put.size(), nowMs));
+      }
+    }
+    return limits;
+  }
+
+  private Answer judge(LimitSet limits, long nowMs) {
     Answer.Denied denial = null;
-    for (PlanLimit limit : limits) {
+    for (PlanLimit limit : limits.live().stream().map(Limit::terms).toList()) {
       if (request.amounts().get(limit.spec().meter()) > limit.size()) {
         Period period = term.periods().find(null, limit);
         if (period == null) {
