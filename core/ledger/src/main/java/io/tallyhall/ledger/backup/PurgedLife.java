@@ -111,7 +111,7 @@ record PurgedLife(long endedByMs, boolean hasTheImage) {
     long firstMs = put == null ? workMs : Math.min(put.timeMs(), workMs);
     // Work with no PUT before it had the default plan, which a deleted workspace does not get.
     boolean isNew =
-        put != null && put.timeMs() - SLACK_MS <= workMs
+        (put != null && put.timeMs() - SLACK_MS <= workMs)
             ? beginsAgain(put, purge, imaged, log)
             : LoggedChange.only(ChangeLine.class, log).allMatch(ChangeLine::isDated);
     return isNew && firstMs >= purge.endsFromMs - SLACK_MS ? firstMs : Answer.NEVER;
