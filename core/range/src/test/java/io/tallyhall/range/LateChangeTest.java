@@ -14,6 +14,8 @@ import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
@@ -199,6 +201,19 @@ class LateChangeTest {
 
     assertThat(rig.ask(heldUp).status()).isEqualTo(Status.BUSY);
     assertThat(rig.ask(asDefault("old")).status()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aPutThatWasHeldUpCannotUndoALaterApply() {
+    rig.ask(PlanChange.put(Plan.of("pro", sized("tokens", 50).terms()), false, 0));
+    rig.ask(WorkspaceChange.put(SHOP, WorkspaceEdit.NONE.onPlan("pro"), 0));
+    Request heldUp = ticketed(sized("tokens", 7));
+    rig.ask(PlanChange.put(Plan.of("pro", sized("tokens", 900).terms()), false, 0));
+    rig.ask(PlanChange.apply("pro", 0));
+    rig.pass(3_000);
+    assertThat(rig.usage().limit()).isEqualTo(900);
+
+    assertThat(rig.ask(heldUp).status()).isEqualTo(Status.BUSY);
   }
 
   private PlanChange asDefault(String name) {

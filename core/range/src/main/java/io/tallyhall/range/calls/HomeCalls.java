@@ -18,6 +18,7 @@ import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.ReadStep;
+import io.tallyhall.range.leader.TicketOrder;
 import io.tallyhall.range.plans.PlanWork;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -158,7 +159,7 @@ public final class HomeCalls {
   }
 
   public void giveTicket(RangeAttempt attempt, Request.TakeTicket request) {
-    attempt.reply(new Answer.Ticket(ChangeOrder.giveTicket(term, request)));
+    attempt.reply(new Answer.Ticket(TicketOrder.giveTicket(term, request)));
   }
 
   public void change(RangeAttempt attempt, Request.OnWorkspace request) {

@@ -19,6 +19,7 @@ import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
 import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.RangeRefusals;
+import io.tallyhall.range.leader.TicketOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +113,9 @@ public final class WorkspaceProposer {
         account != null && account.isShared()
             ? gather(account, expected, hasWaited)
             : DenialGrounds.NONE;
+    if (draft.cause() == Cause.APPLIED_PLAN && !expected.changesNothing()) {
+      TicketOrder.noteApply(term, draft.workspace());
+    }
     term.pipeline().submit(draft.with(periods, grounds), step);
     return null;
   }

@@ -1,4 +1,4 @@
-package io.tallyhall.range.calls;
+package io.tallyhall.range.leader;
 
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Position;
@@ -8,20 +8,18 @@ import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
-import io.tallyhall.range.leader.FairTickets;
-import io.tallyhall.range.leader.LeaderTerm;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Which changes can undo each other, and so must come in the order of their tickets. */
-final class ChangeOrder {
+public final class TicketOrder {
   /** No plan has an empty name. */
   private static final String DEFAULT_PLAN = "plans/";
 
-  private ChangeOrder() {}
+  private TicketOrder() {}
 
   /** It needs neither the time nor the log: a deposed leader's ticket is good nowhere. */
-  static long giveTicket(LeaderTerm term, Request.TakeTicket request) {
+  public static long giveTicket(LeaderTerm term, Request.TakeTicket request) {
     FairTickets tickets = term.node().tickets();
     if (!request.party().isNone()) {
       tickets.noteIfNew(livesOfLimits(term, request));
@@ -30,9 +28,9 @@ final class ChangeOrder {
   }
 
   /** Null if the change may be logged next, or else why not. */
-  static @Nullable String useTicket(LeaderTerm term, Request.LimitChange change) {
+  public static @Nullable String useTicket(LeaderTerm term, Request.LimitChange change) {
     FairTickets tickets = term.node().tickets();
-    long own = subject(change, change.name());
+    long own = subject(change.workspace(), change.name());
     if (change instanceof SetOverride override) {
       own ^= override.party().rowAt(0, 0, override.party().level()).keyLow();
       long lives = livesOfLimits(term, override);
@@ -42,14 +40,15 @@ final class ChangeOrder {
       }
     }
     // A change of the whole workspace and one of any of its limits can undo each other.
-    long whole = subject(change, WorkspaceChange.WHOLE);
+    long whole = subject(change.workspace(), WorkspaceChange.WHOLE);
     long anyLimit = ~whole;
     if (tickets.isOvertaken(own == whole ? anyLimit : whole, change.ticket())) {
       return "busy: a later change of this workspace came first";
     }
     boolean setsTheDefault =
         change instanceof PlanChange(_, PlanChange.Put put, _) && put.isDefault();
-    if (setsTheDefault && tickets.isOvertaken(subject(change, DEFAULT_PLAN), change.ticket())) {
+    if (setsTheDefault
+        && tickets.isOvertaken(subject(change.workspace(), DEFAULT_PLAN), change.ticket())) {
       return "busy: a later change of the default plan came first";
     }
     String refusal = tickets.use(own, change.ticket(), term.firstTicket(), term.node().nanos());
@@ -57,9 +56,15 @@ final class ChangeOrder {
       tickets.note(anyLimit, change.ticket());
     }
     if (refusal == null && setsTheDefault) {
-      tickets.note(subject(change, DEFAULT_PLAN), change.ticket());
+      tickets.note(subject(change.workspace(), DEFAULT_PLAN), change.ticket());
     }
     return refusal;
+  }
+
+  /** An apply has its ticket from the plans' range, so here it counts as the latest change. */
+  public static void noteApply(LeaderTerm term, String workspace) {
+    FairTickets tickets = term.node().tickets();
+    tickets.note(subject(workspace, WorkspaceChange.WHOLE), tickets.next(term.node().nanos()));
   }
 
   /**
@@ -76,10 +81,10 @@ final class ChangeOrder {
         lives.append(pauses.isEmpty() ? limit.createdAtMs() : pauses.getLast().endMs()).append(' ');
       }
     }
-    return subject(request, lives.toString());
+    return subject(request.workspace(), lives.toString());
   }
 
-  private static long subject(Request.OnWorkspace request, String name) {
-    return Position.of(request.workspace(), name).keyLow();
+  private static long subject(String workspace, String name) {
+    return Position.of(workspace, name).keyLow();
   }
 }
