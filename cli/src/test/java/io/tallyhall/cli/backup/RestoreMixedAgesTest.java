@@ -118,6 +118,27 @@ class RestoreMixedAgesTest {
   }
 
   @Test
+  void aSalvageNamesAWindowWhoseHomeIsOlderThanAHoldersKeys() throws IOException {
+    LimitSpec hourly = LimitSpec.of(METER, PeriodKind.HOUR).withSliding(true);
+    source.ask(new Request.PutLimit(CUSTOMER, "rate", hourly, 1_000, null, 0));
+    source.ask(new Request.PutLimit(CUSTOMER, "bill", MONTHLY, 1_000, null, 0));
+    rig.splitOnto(CUSTOMER, source.names.subList(0, 3), source.names.subList(3, 6));
+    rig.backUp(false);
+    assertThat(rig.restore(rig.newCluster(0), Restore.Options.ONLY_THE_BACKUP).unsureUsage())
+        .isEmpty();
+    source.pause(2_000);
+    for (int i = 0; i < 20; i++) {
+      source.ask(Request.Decide.charge(CUSTOMER, "k" + i, tokens(1)));
+    }
+    source.names.subList(0, 3).forEach(source::cutPower);
+    rig.backUp(true);
+
+    Restore.Result result = rig.restore(rig.newCluster(0), Restore.Options.ONLY_THE_BACKUP);
+
+    assertThat(result.unsureUsage()).extracting(UnsureUsage::name).containsExactly("rate");
+  }
+
+  @Test
   void aLostRangeGetsItsLoggedLimitsFromBeforeAnEarlierRestore() throws IOException {
     var put = (Request.PutLimit) put(CUSTOMER, METER, PeriodKind.MONTH, 5);
     source.ask(put);

@@ -70,6 +70,10 @@ public final class ImageMerger {
   private final List<RestoreItem.OfRecord> copied = new ArrayList<>();
   private final List<Behind> behind = new ArrayList<>();
   private final NavigableMap<Position, Long> imageTimes = new TreeMap<>();
+
+  /** The first position of each part that comes from no range with a majority. */
+  private final Set<Position> salvaged = new HashSet<>();
+
   private final List<LostKeys> lostKeys;
   private final FormatEvidence evidence;
   private long forgottenThroughMs;
@@ -110,6 +114,9 @@ public final class ImageMerger {
                 RestoreItem.OfRecord.of(position, endedAtMs, new ByteReader(payload, 0, length)));
     Ledger image = LedgerImage.restore(bounds, sink, NO_CALENDAR, pieces.iterator());
     imageTimes.put(used.first(), image.timeMs());
+    if (current == null || !current.covers(used)) {
+      salvaged.add(used.first());
+    }
     evidence.note(image);
     boolean wasAbsorbed = noteMergesAtHome(image, used);
     if (!bounds.equals(used) || wasAbsorbed) {
@@ -345,18 +352,31 @@ public final class ImageMerger {
         begunAgain.remove(name);
         verdicts.remove(name);
         absorbed.remove(name);
+        long unsureSinceMs =
+            behind.stream()
+                .filter(part -> part.misleadsAbout(bounds))
+                .mapToLong(Behind::timeMs)
+                .min()
+                .orElse(Long.MAX_VALUE);
         items.addAll(
             workspace.finish(
                 plans,
                 new KeyGaps(forgottenThroughMs, lostKeys, imageTimes, restoredAtMs),
-                behind.stream()
-                    .filter(part -> part.misleadsAbout(bounds))
-                    .mapToLong(Behind::timeMs)
-                    .min()
-                    .orElse(Long.MAX_VALUE)));
+                unsureSinceMs));
+        if (unsureSinceMs == Long.MAX_VALUE && homeIsOlderThanAHolder(bounds)) {
+          workspace.nameWindowsAsUnsure();
+        }
       }
     }
     return items;
+  }
+
+  private boolean homeIsOlderThanAHolder(Bounds workspace) {
+    Map.Entry<Position, Long> home = imageTimes.floorEntry(workspace.first());
+    return home != null
+        && salvaged.contains(home.getKey())
+        && imageTimes.subMap(workspace.first(), false, workspace.last(), true).values().stream()
+            .anyMatch(timeMs -> timeMs > home.getValue());
   }
 
   private List<LoggedChange> changesOf(String workspace) {

@@ -442,6 +442,16 @@ final class WorkspaceMerger {
     return judged;
   }
 
+  /** Only home has a shared window, so it lacks the keys of a holder whose image is later. */
+  void nameWindowsAsUnsure() {
+    for (Limit limit : budgets.limitSet().live()) {
+      if (limit.spec().isPooled() && limit.spec().windowMs() > 0) {
+        Period period = budgets.periods().periodAround(limit.id(), input.timeMs());
+        report.unsure.add(new MergeReport.Unsure(name, limit.name(), period));
+      }
+    }
+  }
+
   /** Names spans, since a lost part may have used periods of which no other part has a trace. */
   private void nameUnsurePeriods(long sinceMs) {
     List<MergedBudget> readable = budgets.periods().readable();
