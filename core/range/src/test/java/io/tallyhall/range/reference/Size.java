@@ -37,12 +37,12 @@ final class Size extends Source {
   /** For a limit that comes back. What has rolled over stays in the balance. */
   void stopRolling() {
     cap = 0;
-    lapsed = 0;
   }
 
   void startRolling(Source into, long upTo, long saved) {
     balance = into;
     cap = upTo;
+    lapsed = 0;
     mostToRoll = rolled + Math.max(0, upTo - saved);
   }
 
