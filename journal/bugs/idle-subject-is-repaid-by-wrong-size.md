@@ -6,7 +6,9 @@
 
 **Fix.** Each of those is mended for limits of cluster format 7. The first fix of the split divided that ended period's budget, which one replica may have packed and another not. Their images differed, so the child now gets the period alone.
 
-**Three later fixes.** If a counter's limit came back in the next period, the counter took that version as its last visit, and missed its successor's sizes. It now keeps its own.
+**Four later fixes.** A deleted lifetime limit's override was dropped at the row's next tidying, and the limit's own size then repaid its overage. It now stays while that overage does.
+
+If a counter's limit came back in the next period, the counter took that version as its last visit, and missed its successor's sizes. It now keeps its own.
 
 A counter with an override skipped every size that it had missed. But holds take none of a soft size, so it now repays by its override wherever the limit was soft.
 

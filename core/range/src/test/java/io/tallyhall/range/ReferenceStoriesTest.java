@@ -342,6 +342,32 @@ class ReferenceStoriesTest {
   }
 
   @Test
+  void aDeletedLimitsOverrideOutlastsTheNextOverride() {
+    assertAgrees(
+        """
+        change to plan [users 1000 for life each soft]
+        override users for ann with 600
+        charge k 700 by ann
+        replace users 1300/1h each
+        override users for ann with 600
+        change to plan [users 500 for life each]
+        """);
+  }
+
+  @Test
+  void aSizeThatEndsTwiceRollsOverAtItsSecondEnd() {
+    assertAgrees(
+        """
+        change to plan [cap 800/1h] anchor 00:00
+        change to anchor 23:10
+        wait until 00:10
+        change to plan [cap 1500/1h soft] anchor 00:00
+        replace cap 1900/1h rollover 15000
+        wait until 01:30
+        """);
+  }
+
+  @Test
   void aGrantThatARaiseFreesPaysTheOldestDebt() {
     assertAgrees(
         """

@@ -413,7 +413,9 @@ public final class SubjectRow {
             || hidesAnOlder(own)) {
           kept.add(own);
         }
-      } else if (own != null && mayBeReadIfPutAgain(limit, nowMs)) {
+      } else if (own != null
+          && (mayBeReadIfPutAgain(limit, nowMs)
+              || (rule == ChangeRule.FORMAT_7 && owesOn(limit)))) {
         ended.add(own);
       }
       Sizes earlier = overrideOf(limit, sizes.fromMs());
@@ -426,6 +428,11 @@ public final class SubjectRow {
     int most = rule == ChangeRule.FORMAT_6 ? LimitSet.MAX_LIVE_LIMITS - 1 : Integer.MAX_VALUE;
     ended.stream().limit(Math.max(0, most - kept.size())).forEach(kept::add);
     overrides = List.copyOf(kept);
+  }
+
+  /** If so, the limit's own size would repay that once the override is gone. */
+  private boolean owesOn(Limit limit) {
+    return counters.stream().anyMatch(it -> it.limit == limit.id() && it.overage > 0);
   }
 
   private static boolean mayBeReadIfPutAgain(Limit deleted, long nowMs) {
