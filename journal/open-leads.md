@@ -21,7 +21,6 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 ### Bills
 
 - In seed 21312 at be33916d, a subject's limit went from 1 to 20 to 6 across two anchors, and read 17 of 17. The audit wants at most 6, and seems to be wrong.
-- A replaced soft limit's hold can keep a refund's room from a later successor if the limit had no wallet, but not if it had one. ([story](reference.md#measured))
 - In seed 402 of `CallBackTest`, a split and an unsplit workspace left 120 units under different grants. ([story](exact-credit.md))
 - In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))
 - A benchmark beside 630 million keys counted answers that it did not expect, and did not say which. ([story](records-at-size.md))
@@ -59,7 +58,6 @@ A seed repeats its run only on the build that found it. The first five ran with 
 - In seed 8981 of 6a9e7859, a node came back on an old disk at a new address, and heard no node that had stayed in place. It stayed unready, and its log said what to do.
 - A model's checker twice saw an empty period with a final row and no `final` alert, where the limit was deleted or replaced near the period's end.
 - A reader's first pass of the feed got `too_old` after the clocks leapt by 100 minutes, though no row had expired. By reading, the leap ended the first hour that a new cursor is allowed.
-- In seed 1321 of `WalletConversionTest`, a holder makes the same claim thousands of times while the test's clock stands still. It may end once time moves on.
 - [Earlier builds](seeds-of-0.6.md#the-hunt-on-the-last-builds) stalled in three more seeds. In 72046911, one of two running nodes would not believe a leap of the clocks, and the other had restarted. In 72049537, a range's voters had an empty disk, an old disk and bit rot, so it seems that nobody could send a snapshot. In 73004307, snapshots queued on a slow link. Seed 72013327 was never replayed.
 - Seeds 66167678, 66176730 and 66177621 were never traced, and in 66166864 a node was ready with no leader or no time. ([story](last-seeds.md))
 - Two seeds with lanes stalled beside a steady delay. ([story](lanes.md))

@@ -54,7 +54,8 @@ The model that then mended the ledger made these changes, after reading both. So
 | No size rolls over into a balance that a deletion has taken back. | By rule 3, an ended period's debt reaches its own size, even if the limit is deleted. |
 | An override outlasts a PUT that changes only the softness. | **This follows the ledger**, which did so in 0.6.0 too. api/http.md said otherwise, and was changed. |
 | A subject's refund of an ended period shows under the live limit that counts alike. | **This follows the ledger**, whose change is in the changelog. |
-| A limit is not resumed once its subjects' counters have gone on in a period with another end. | **This follows the ledger**, which does so on purpose. api/http.md now says so. |
+| A limit is not resumed once its subjects' counters have gone on in a period with another end. | **This follows the ledger**, which does so on purpose. Its ended period [stays readable](bugs/subjects-last-period-unreadable.md). |
+| A current period does not call its size back from the rollover balance, and a size that ends twice rolls over at each end. | Credit and the balance stay through a replacement. The reference had used the balance up and billed overage too. |
 
 An outage that ends at a hold's expiry now lasts 251 ms longer, since promises.md lets a hold count for a moment after it.
 
@@ -66,11 +67,12 @@ At 97dd1083, 6 of the 100,000 new histories from seed 2000000 differ.
 | Seeds | Difference |
 |---|---|
 | 2022240, 2072994, 2090839 | A hold came right after an outage, before due credit had ended. The list of grants then seems to count its pledge as spent. |
-| 2065452 | An idle subject with an override keeps overage that a soft successor would have repaid. |
-| 2036743 | A limit comes back after its successor has rolled their size over. The ledger has 300 more rollover. This is not traced. |
-| 2046531 | After a call back beside a cut, 30 lie under another grant. This is not traced. |
+| 2065452 | An idle subject with an override keeps overage that a soft successor would have repaid. That [is mended](bugs/idle-subject-is-repaid-by-wrong-size.md). |
+| 2036743 | A limit comes back after its successor has rolled their size over. The ledger has 300 more rollover. The reference was wrong, and is mended. |
+| 2046531 | After a call back beside a cut, 30 lie under another grant. The ledger [was wrong](bugs/raise-spends-lasting-credit-first.md), and is mended. |
 
-Of earlier runs, seeds 208797, 213722 and 242356 have no fix, and neither has seed 210620. There, a replaced soft limit's hold gets its pledge only when the wallet opens, and so takes a refund's room. The README's known issues have the other kinds of difference.
+Of earlier runs, seeds 208797 and 213722 now agree, and 242356 is of the table's first kind.
+In seed 210620, a replaced soft limit's hold gets its pledge only when the wallet opens, and so takes a refund's room while it is open. plans.md allows that, since what is held comes off the new limit.
 
 ## What it leaves out
 
