@@ -20,7 +20,8 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 ### Bills
 
-- In seed 21312 at be33916d, a subject's limit went from 1 to 20 to 6 across two anchors, and read 17 of 17. The audit wants at most 6, and seems to be wrong.
+- In seed 105097 of `21438b6c`, a restored cluster was backed up and restored again, and raised an empty period's `final` alert anew. It had the same id and figures, and another time. The nodes' zone tables differed.
+- In seed 105826 of `21438b6c`, the nodes' zone tables differed by seconds. After 60 idle hours, a limit with alerts opened an empty past period that began 1 s after the end of the one before. That one seems to have been dropped by then.
 - In seed 402 of `CallBackTest`, a split and an unsplit workspace left 120 units under different grants. ([story](exact-credit.md))
 - In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))
 - A benchmark beside 630 million keys counted answers that it did not expect, and did not say which. ([story](records-at-size.md))
@@ -49,10 +50,9 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 ## Stalls
 
-A seed repeats its run only on the build that found it. The first five ran with `--lanes 0.4`.
+A seed repeats its run only on the build that found it. The first four ran with `--lanes 0.4`.
 
-- In seed 23414 of ab1cfd27, the directory's leader had a wrong clock and no other replica, and one of its two peers was lost. It had no time, so it stayed unready, and the directory's repair never finished. `status` named its clock. It borrows no witness while only half of its peers are silent, and borrowing sooner has not been tried.
-- In seed 5646 of 6a9e7859, a split workspace with credit had expired holds on both sides of a period's end, and a needed link was 2 s slow. Each census took 8 s, and the holds were still ending in order after 110 s. Meanwhile a grant, a deletion, a commit and a read got `busy`. Fewer ends need that order now, but nobody has measured this case again.
+- In seed 103967 of `2a33c035`, an ended period had overage and no holds, and its limit had no grants or rollover. It was not final after a minute, while holds of 12 hours were open in the next period. `Settlement.mayYetBePaid` seems to wait for them, though they cannot have its size.
 - In seed 21607 of be33916d, the nodes' times were ten days apart after many leaps, and one node was lost. Such a step must last for 600 s, which is longer than the simulation waits. Whether it would then have ended was not tried.
 - In seed 21617 of be33916d, two of three running nodes had the same wrong time, so no repair was allowed. `status` advised setting their clocks, which the simulated operator does not do.
 - In seed 8981 of 6a9e7859, a node came back on an old disk at a new address, and heard no node that had stayed in place. It stayed unready, and its log said what to do.
@@ -89,6 +89,7 @@ Each may have a fix that nobody has tried. The [other warnings](weaker-promises.
 
 ## Gaps in the tests
 
+- Only 8,000 new seeds have run on late builds of this release. Four of them failed because the simulation [asks too much](seeds-of-0.7.md#where-the-simulation-asks-too-much).
 - The Envoy settings have never run in Envoy, the image has never been built, and no pod has run.
 - The runs on 200 servers were made once each, before 0.6.0, and a day of their keys is extrapolated.
 - Nothing shows that a full disk gives up its expired keys on 0.6.0 or later. ([story](release-checks-of-0.6.md))

@@ -6,6 +6,6 @@
 
 **Cause.** A node without the time handed over every group that it led, though the directory needs no time.
 
-**Fix.** It hands over only its ranges. This costs nothing.
+**Fix.** It hands over only its ranges. That [blocked a repair](directory-leader-without-time-blocks-repair.md), so the directory now goes to a follower that has the time.
 
 **Test.** `AgreedTimeTest.theDirectoryKeepsItsLeaderWhileNobodyHasTheTime`.

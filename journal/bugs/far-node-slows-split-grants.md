@@ -1,0 +1,14 @@
+# A split workspace's grant can take minutes beside a far node
+
+This bug is open.
+
+**Found by** the simulation, in seed 5646 of `6a9e7859` and seed 105389 of `21438b6c`, both with `--lanes 0.4`.
+
+**How it shows.** One node is dead, and a needed one is 2 or 3 s away. Grants, changes and reads of a split workspace with credit get `busy` for over a minute. In the second seed the first of them was answered after 103 s, and all else was right.
+
+**Cause.** Such a call waits for a census that finds no overdue hold, and a census takes up to five round trips. Holds from before a grant [end in order](../due-order.md), by claims that home puts off until a census shows that no earlier one is left.
+With eight ranges and a round trip of 3 s, a grant took 63 s with no holds, and 92 s behind 16 expired ones. If the link had only just turned slow, it took up to 115 s.
+
+**Tried.** Fewer ends need that order since the first seed, and [waits grow sooner](bursts-keep-waits-short.md). The figures above were taken with both. The steps themselves must become fewer, and giving up the order would change bills.
+
+**Test.** `SlowExpiriesTest.inEightItTakesNoMore`, which is expected to fail.
