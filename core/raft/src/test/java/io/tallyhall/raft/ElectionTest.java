@@ -128,6 +128,25 @@ class ElectionTest {
     }
   }
 
+  /** A starved follower counts few ticks, so it would defend that leader for several turns. */
+  @Test
+  void aFollowerDoesNotDefendItsLeaderAgainstThatLeadersOwnPreVote() {
+    var group = new TestGroup(3);
+    group.run(200);
+    long term = group.raft(1).term();
+    var last = new LogId(term, 1_000);
+    List<Envelope> sent = group.record();
+
+    group.node(3).receive(2, new VoteRequest(Terms.nextElection(term), 7, last, true));
+    group.node(3).receive(1, new VoteRequest(term, 7, last, true));
+    group.node(3).receive(1, new VoteRequest(Terms.nextElection(term), 7, last, true));
+    group.run(10);
+
+    assertThat(sent.stream().map(Envelope::message).filter(VoteReply.class::isInstance))
+        .map(reply -> ((VoteReply) reply).granted())
+        .containsExactly(false, false, true);
+  }
+
   @Test
   void aStarvedLeaderIsGivenUpOnOnlyOnce() {
     var group = new TestGroup(3);
