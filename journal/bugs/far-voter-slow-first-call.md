@@ -34,8 +34,21 @@ On real processes at 3 s, the first read over HTTP took 12 s and the next 6. Whe
 **What is left.** A forwarder loses one call, or nearly two under a far leader. It would need word from the leader that it is at work, which the protocol lacks, and [waiting on pings](far-voter-starves-reserves.md) would let a stalled disk hold every caller.
 A leader that has offered an entry when its near follower dies still steps down: no witness can vouch for that stamp later, and only a new term may drop it.
 At 3 s the first read then took 38 s through a forwarder, and 81 s in four ranges. `SlowLinksTest.aRangeThatIsBusyWhenItsNearVoterDiesLosesNoMoreTime` shows it.
-Keeping the term would need a rule for storing a stamp that nobody has witnessed, or for taking back an entry that a follower may hold. Either bears on safety, so neither was tried.
+Keeping the term would need a rule for storing a stamp that nobody has witnessed, or for taking back an entry that a follower may hold. Neither is safe. A later answer over a link of 3 s shows the leader's time only to within seconds, and a near follower that is only cut off may have stored the entry.
 
 **Cost.** At round trips of 0.55 to 1 s, where an offer may still have passed, a call now takes two round trips. A forwarder that remembers a late answer refuses later.
 
 **Tests.** `SlowLinksTest.theFirstReadTakesNoMoreRoundTripsThanAnyOther` and `aForwarderLosesTheTimeOfOneCall`; `TimeWitnessTest.anIdleLeaderThatComesToNeedAFarVoterAsksFirstAndKeepsItsTermUnlessItLeaps`.
+
+## Asking first in advance
+
+A third way keeps such an offer from being under way at all. In `experiments/ask-first-beside-far-voter.patch`, a leader asks first once it has had a far voter for 5 s and would need it after one more loss.
+These are the seconds from the death to the first read, at a round trip of 3 s, in one simulated run for each choice of the far and the dead node.
+
+| Ranges | Without it | With it |
+|---|---|---|
+| 1 | 23.7, 30.3, 23.7, 34.7, 34.7, 34.7 | 12.7, 12.7, 12.7, 34.7, 39.5, 45.8 |
+| 4 | 51.1, 67.5, 80.9 | 69.5, 67.5, 40.3 |
+
+The first run is that of the test that is expected to fail, and would meet its 13 s. But the patch can keep a term only if the leader survives, and a split workspace has leaders on several nodes.
+It would also add a round trip to every call for as long as any node is far. That is a lasting cost for half a fix of a double fault, so we left it out.

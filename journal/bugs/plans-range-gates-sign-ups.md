@@ -11,12 +11,14 @@ This bug is **open** in part.
 **Fixed.** Once one call has waited in vain, the leader refuses at once, and goes on asking until it is answered. Calls now end `busy` (`PlansTest.aFirstCallIsBusyWhileThePlansCannotBeRead`).
 
 **Why the wait stays.** A leader cannot tell whether the plans' range is dead or is deciding beyond a cut. In the second case, a smaller default may have been acknowledged and applied, and a remembered copy would admit work beyond it.
-So either a sign-up waits for the plans' range, or a change of the default waits for every range. These ways were compared by reasoning, and none was built.
+So either a sign-up waits for the plans' range, or a change of the default waits for every range. The first of these ways was built, and the others were compared by reasoning.
 
 | Way | Why not |
 |---|---|
-| Use the last plan that was read | It gives the wrong answer above, and a new leader has read none. |
+| Use the last plan that was read | It allowed a charge of 50 after a default of 10 had been acknowledged (`UnreachablePlansTest`). A new leader has also read none. |
 | Lease the plan for a time | It covers only an outage shorter than the lease, and an election already ends within a second. |
 | Log a copy in every range, and withdraw all copies before a change | It is exact. But any unavailable range then stops changes of the default, and splits, merges, images and restores must all carry the copy. |
+
+No way lets both sides of a cut go on, since the side with the sign-up cannot learn what the other has acknowledged. Refusing is allowed, and admitting too much is not.
 
 **Test.** [Its case](../../testing/known-issues/cases/plans-range-gates-sign-ups.py) is expected to fail.

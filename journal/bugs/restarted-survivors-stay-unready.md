@@ -8,6 +8,8 @@ This bug is **open**.
 
 **Cause.** A node's first readiness promises that every replica on it has caught up, since that lets a rolling restart take the next node. A replica of a range without a majority cannot know that.
 
-**Why it stays.** Excusing such replicas was weighed, and not built. A node that is merely cut off from their other voters sees the same, and would be ready without decisions that they had made. One probe cannot give both answers, so a fix needs a second probe for load balancers.
+**Why it stays.** We tried excusing those replicas on a node that hears no majority of the clocks (`experiments/ready-without-silent-ranges.patch`). The test below then passed.
+But a node that is merely cut off sees the same. It became ready beside three working nodes, so a rolling restart would have gone on to stop one of them, and their ranges with it. `AgreedTimeTest.twoOfFiveThatAreOnlyCutOffStayUnreadyAfterARestart` shows that, and guards against it.
+One probe cannot give both answers, so a fix needs a second probe for load balancers.
 
 **Test.** `AgreedTimeTest.twoOfFiveThatRestartWithoutTheRestAreReadyForTheRangesThatTheyShare` is expected to fail.

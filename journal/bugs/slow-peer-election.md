@@ -24,3 +24,10 @@ And a split vote costs a second election: 6 of 300 seeds took 16 s in virtual ti
 
 **Tests.** In `ElectionTest`: `besideAStarvedVoterTheFirstLeaderIsKept`, `aStarvedLeaderIsGivenUpOnOnlyOnce`, `theSuccessorOfAStarvedLeaderWaitsForItsAnswers` and `aLeaderForgetsHowLongItOnceWaitedAsAFollower`.
 The case `slow-peer-election` now begins with that row, and is expected to fail in some runs.
+
+## The trace of a cold start
+
+In two runs of that first row, the starved node began a round of ticks in only 9 of its 15 wakings. Its decision thread had about 18 ms of CPU in each waking, and the compilers had as much again.
+So it was heard only every 2 to 6 s, where the promises cover round trips of 3 s. The compilers' threads are the JVM's, and no timeout makes up for a turn that has not run.
+
+We tried making up ten missed ticks in a turn, and not six, so that one waking ends the defence of a dead leader. Some ranges then had no leader after 30 s, and ranges that had one lost it. Four runs with six ticks took 15 to 27 s. It was one run, but it showed no gain, and ten ticks could depose every leader after a pause of the whole cluster. So it was taken back.

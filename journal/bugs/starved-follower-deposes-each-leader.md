@@ -14,3 +14,20 @@ It costs such a leader one more round trip a call for 5 s. It came too late for 
 On five real nodes of an overloaded machine it was not enough (one run each). Ten callers got no charge through in 7 of 12 spans of 5 s without it, and in 4 with it. Why was not traced, and that run has not been repeated.
 
 **Test.** `StarvedFollowerTest`, on three nodes and on five.
+
+## On real nodes
+
+**A second cause.** In four traced runs, the one election ended 10 to 14 s after the fault. The follower counts at most six ticks each time that it runs, so it went on defending its leader for two more wakings, even against that leader's own pre-vote.
+
+**Second fix.** A follower grants its own leader's pre-vote for a later term, since that leader has stepped down. Only pre-votes change, and they do not bear on safety.
+
+| Longest time with no charge allowed, s | First pair | Second | Third |
+|---|--:|--:|--:|
+| Before | 40.7 | 30.5 | 26.5 |
+| After | 16.3 | 14.3 | 18.3 |
+
+Each pair ran side by side on four cores of a crowded machine. Five earlier runs without the fix took 12 to 57 s, so the noise is large.
+
+**What is left.** A starved node [does not finish a turn in every waking](slow-peer-election.md#the-trace-of-a-cold-start). Its answers are then over 3 s apart, so its leader also loses the agreed time now and then. The case stays among the known issues.
+
+**Test.** `ElectionTest.aFollowerDoesNotDefendItsLeaderAgainstThatLeadersOwnPreVote`.

@@ -378,6 +378,24 @@ class AgreedTimeTest {
   }
 
   @Test
+  void twoOfFiveThatAreOnlyCutOffStayUnreadyAfterARestart() {
+    fiveThatHaveDecided();
+    List<TestNode> two = cluster.nodes.subList(0, 2);
+    cluster.cutOff.addAll(two);
+    cluster.run(2_000);
+    TestNode restarted = two.getFirst();
+    restarted.kill();
+    restarted.start();
+    cluster.run(10_000);
+    cluster.admin(restarted, new AdminRequest.Vouch(restarted.name), AdminReply.class);
+    cluster.run(20_000);
+
+    assertThat(cluster.nodes.subList(2, 5)).allMatch(TestNode::isReady);
+    assertThat(restarted.agreedClock().isKnown()).isTrue();
+    assertThat(restarted.isReady()).isFalse();
+  }
+
+  @Test
   void theDirectoryKeepsItsLeaderWhileNobodyHasTheTime() {
     decideSomething();
     cluster.nodes.forEach(node -> node.skewMillis = YEAR);
