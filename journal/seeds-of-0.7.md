@@ -9,6 +9,7 @@ These hunts ran after the large fixes of holds, wallets and restores, all with `
 | `21438b6c` | 2,000 from 104,000 | 5 |
 
 That is 13 of 8,000, and far fewer seeds than the 50,000 that a release should have. Seven of the 13 were stalls. The fixes below came after these commits, and so did other fixes of holds and wallets.
+On `88fe951c`, which has the fixes below, 250 seeds from 210,000 ran, and none failed.
 
 ## Faults of the product
 
