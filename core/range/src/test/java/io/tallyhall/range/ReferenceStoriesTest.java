@@ -368,6 +368,20 @@ class ReferenceStoriesTest {
   }
 
   @Test
+  void overageThatNoHoldCanRepayIsFinalAtOnce() {
+    assertAgrees(
+        """
+        change to plan [tokens 500/1h]
+        reserve k1 100 until 03:00
+        change to plan [tokens 500/1h soft]
+        charge k2 400
+        wait until 01:10
+        reserve k3 100 until 09:00
+        commit k1 300
+        """);
+  }
+
+  @Test
   void aGrantThatARaiseFreesPaysTheOldestDebt() {
     assertAgrees(
         """

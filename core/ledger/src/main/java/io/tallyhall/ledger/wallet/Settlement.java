@@ -26,14 +26,16 @@ record Settlement(Books books) {
     }
   }
 
-  /** What its holds gave back to a size that is cut below its usage has only paid for that cut. */
+  /**
+   * A size gets more only from the tabs that share it, or back from the balance unless it is cut.
+   */
   private boolean mayYetBePaid(Tab tab) {
-    boolean isCutForGood =
-        tab.size.left < 0
+    boolean isSpentForGood =
+        (tab.size.left < 0 || tab.size.rolled == 0)
             && books.tabs.stream()
                 .noneMatch(it -> it.size.equals(tab.size) && (it.isRunning() || it.holds() > 0));
     return tab.mayCallBack()
-        && (!isCutForGood || tab.reach.hasAny(it -> it.isLive() && !it.isSize()));
+        && (!isSpentForGood || tab.reach.hasAny(it -> it.isLive() && !it.isSize()));
   }
 
   private void settleAll(List<Tab> tabs) {

@@ -163,7 +163,7 @@ final class Period {
       }
       awaited.retainAll(openHolds);
       boolean sizeMayPay =
-          size.free >= 0
+          (size.free >= 0 && size.hasRolledOver())
               || all.stream()
                   .filter(it -> it.size.equals(size))
                   .anyMatch(

@@ -54,6 +54,10 @@ final class Size extends Source {
     lapsed = Math.max(0, free);
   }
 
+  boolean hasRolledOver() {
+    return rolled > 0 && balance != null && balance.isLive();
+  }
+
   /** What has rolled over and could still be called back. */
   long callable() {
     return balance == null ? 0 : Math.min(rolled, balance.spare());
