@@ -79,10 +79,13 @@ record WalletChanges(Ledger ledger, Account home) {
       home.order().announce();
     }
     moved |= opener().openWaiting();
+    // No wallet passes the waiting change, so none moves its instant.
+    long throughMs = throughMs(command.throughMs());
+    long countedThroughMs = Math.min(ledger.timeMs(), home.changeDueAtMs());
     for (WalletKeeper keeper : keepers()) {
       WalletEvents events = new WalletEvents(keeper, command.idleRuns());
-      moved |= events.advance(throughMs(command.throughMs()));
-      events.askForCounts(Math.min(ledger.timeMs(), home.changeDueAtMs()));
+      moved |= events.advance(throughMs);
+      events.askForCounts(countedThroughMs);
     }
     return moved;
   }

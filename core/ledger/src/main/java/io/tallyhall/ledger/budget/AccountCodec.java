@@ -61,8 +61,8 @@ public final class AccountCodec {
       account.alerts().write(pieces);
     }
     if (!account.purses.isEmpty()) {
-      pieces.get().varint(account.purses.size());
-      account.purses.forEach(purse -> purse.write(pieces));
+      pieces.get().varint(account.purses.all.size());
+      account.purses.all.forEach(purse -> purse.write(pieces));
     }
   }
 
@@ -109,7 +109,7 @@ public final class AccountCodec {
       for (int left = pieces.get().upTo(LimitSet.MAX_LIMITS_EVER); left > 0; left--) {
         purses.add(Purse.read(pieces, account.periodsByLimit.length));
       }
-      account.purses = List.copyOf(purses);
+      account.purses = Purses.of(purses);
     }
     return account;
   }

@@ -41,16 +41,16 @@ public record CreditPools(Account account) {
   /** Those of one name, and its periods that have grants of their own. */
   public List<Place> withGrants(String name) {
     return find(
-        limit -> limit.name().equals(name),
+        account.limitSet().namesakes(name),
         pool -> !pool.credits().isEmpty() || !pool.grants().isEmpty());
   }
 
   public List<Place> of(String name) {
-    return find(limit -> limit.name().equals(name), pool -> !pool.credits().isEmpty());
+    return find(account.limitSet().namesakes(name), pool -> !pool.credits().isEmpty());
   }
 
   public List<Place> all() {
-    return find(_ -> true, pool -> !pool.credits().isEmpty());
+    return find(account.limitSet().remembered(), pool -> !pool.credits().isEmpty());
   }
 
   public @Nullable Credit get(String name, String key) {
@@ -270,11 +270,11 @@ public record CreditPools(Account account) {
         .filter(place -> movesFromMs(place) < period.endMs());
   }
 
-  private List<Place> find(Predicate<Limit> among, Predicate<Pool> wanted) {
+  private List<Place> find(List<Limit> among, Predicate<Pool> wanted) {
     List<Place> places = new ArrayList<>(0);
-    for (Limit limit : account.limitSet().remembered()) {
+    for (Limit limit : among) {
       for (Allotment allotment : account.periods(limit.id()).unpacked()) {
-        if (wanted.test(allotment.pool()) && among.test(limit)) {
+        if (wanted.test(allotment.pool())) {
           places.add(new Place(limit, allotment));
         }
       }

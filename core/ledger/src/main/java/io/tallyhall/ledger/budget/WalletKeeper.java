@@ -12,8 +12,8 @@ import io.tallyhall.ledger.wallet.Terms;
 import io.tallyhall.ledger.wallet.Usage;
 import io.tallyhall.ledger.wallet.Wallet;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -236,7 +236,7 @@ public final class WalletKeeper {
   /** Whether no other of its limits has been put since. A deletion closes no span. */
   boolean wasPutLast(Limit limit) {
     return limit.live()
-        || home.limitSet().namesakes(limit.name()).stream()
+        || home.limitSet().akinTo(limit).stream()
             .filter(other -> other.id() != limit.id() && other.inheritsCreditOf(limit))
             .allMatch(other -> other.version() < limit.version());
   }
@@ -329,7 +329,7 @@ public final class WalletKeeper {
   List<CreditPools.Place> placesWhere(long afterMs, BiPredicate<Limit, Allotment> wanted) {
     Limit own = home.limitSet().limit(purse.limit);
     List<CreditPools.Place> places = new ArrayList<>();
-    for (Limit limit : home.limitSet().namesakes(own.name())) {
+    for (Limit limit : home.limitSet().akinTo(own)) {
       for (Period period : home.periods(limit.id()).periods()) {
         if (period.endMs() > afterMs
             && limit.inheritsCreditOf(own)
@@ -343,16 +343,11 @@ public final class WalletKeeper {
 
   /** A cap that has risen needs a new version too, which ends every {@link Proof}. */
   void announce(boolean capRose) {
-    List<WalletMark> marks = new ArrayList<>(home.limitSet().wallets());
-    marks.removeIf(mark -> mark.limit() == purse.limit);
-    if (purse.state != Purse.State.RESTING) {
-      marks.add(mark());
-      marks.sort(Comparator.comparingInt(WalletMark::limit));
+    WalletMark mark = purse.state == Purse.State.RESTING ? null : mark();
+    if (capRose || !Objects.equals(mark, home.limitSet().markNamedBy(purse.limit))) {
+      home.adopt(home.limitSet().withMark(purse.limit, mark));
     }
-    if (capRose || !marks.equals(home.limitSet().wallets())) {
-      home.adopt(home.limitSet().withWallets(marks));
-    }
-    home.settleIfAlone();
+    home.settleIfAlone(home.limitSet().limit(purse.limit));
   }
 
   private WalletMark mark() {

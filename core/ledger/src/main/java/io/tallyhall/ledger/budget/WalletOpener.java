@@ -224,7 +224,7 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
     Purse purse = home.wallets().purseOf(limit);
     if (purse == null) {
       purse = new Purse(limit.id(), new Wallet());
-      home.purses = Stream.concat(home.purses.stream(), Stream.of(purse)).toList();
+      home.purses = home.purses.plus(purse);
     }
     return purse;
   }

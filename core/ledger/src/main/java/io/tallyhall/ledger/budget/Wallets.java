@@ -9,8 +9,10 @@ import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.WalletMark;
 import io.tallyhall.ledger.wallet.Balance;
 import io.tallyhall.ledger.wallet.Wallet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,17 +208,30 @@ public record Wallets(Account account) {
   }
 
   @Nullable Purse purseOf(Limit limit) {
-    for (Purse purse : account.purses) {
-      if (limit.inheritsCreditOf(limit(purse.limit))
-          && limit.id() >= account.limitSet().forgottenLimits()) {
+    if (account.purses.isEmpty()) {
+      return null;
+    }
+    for (int id : account.limitSet().idsWithCreditOf(limit)) {
+      Purse purse = account.purses.namedBy(id);
+      if (purse != null) {
         return purse;
       }
     }
     return null;
   }
 
+  /** Oldest first. */
   List<Purse> pursesOf(String name) {
-    return account.purses.stream().filter(it -> limit(it.limit).name().equals(name)).toList();
+    List<Purse> found = new ArrayList<>();
+    for (Limit limit : account.limitSet().namesakes(name)) {
+      Purse purse = account.purses.namedBy(limit.id());
+      if (purse != null) {
+        found.add(purse);
+      }
+    }
+    return found.size() < 2
+        ? found
+        : account.purses.stream().filter(Set.copyOf(found)::contains).toList();
   }
 
   static CounterKey keyOf(int limit, Allotment pool) {

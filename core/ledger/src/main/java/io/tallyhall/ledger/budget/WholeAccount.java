@@ -10,7 +10,6 @@ import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.wallet.Restatement;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +28,10 @@ public final class WholeAccount {
     account = new Account(workspace, first, HolderName.of(first, 0), false);
 
     if (home != null) {
-      account.purses = home.purses.stream().map(Purse::copy).toList();
+      account.purses = home.purses.copy();
       account.setAlerts(home.alerts());
     }
-    for (Purse purse : account.purses) {
+    for (Purse purse : account.purses.all) {
       if (purse.isOpen()) {
         restatements.put(purse, new Restatement(purse.wallet));
       } else {
@@ -40,7 +39,7 @@ public final class WholeAccount {
         purse.state = Purse.State.RESTING;
       }
     }
-    account.adopt(limits.hasWallets() ? limits.withWallets(List.of()) : limits);
+    account.adopt(limits.hasWallets() ? limits.withoutWallets() : limits);
     account.settleIfAlone();
   }
 

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.limits;
 
+import io.tallyhall.api.bytes.MalformedException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,21 +13,26 @@ final class MeterIndex {
 
   final String[] meters;
   final int[] meterByLimit;
+  final int[] liveLimits;
   final int[][] liveLimitsByMeter;
 
   private MeterIndex(List<Limit> limits) {
     meters = limits.stream().map(limit -> limit.spec().meter()).distinct().toArray(String[]::new);
     meterByLimit = limits.stream().mapToInt(Limit::meter).toArray();
-    List<Limit> liveLimits = limits.stream().filter(Limit::live).toList();
-    int[][] live = new int[meters.length][];
-    Arrays.setAll(
-        live,
-        meter ->
-            liveLimits.stream()
-                .filter(limit -> limit.meter() == meter)
-                .mapToInt(Limit::id)
-                .toArray());
-    liveLimitsByMeter = live;
+    for (int id = 0; id < meterByLimit.length; id++) {
+      if (limits.get(id).id() != id || meterByLimit[id] >= meters.length) {
+        throw new MalformedException("a limit has an impossible id or meter");
+      }
+    }
+    liveLimits = limits.stream().filter(Limit::live).mapToInt(Limit::id).toArray();
+    liveLimitsByMeter = new int[meters.length][];
+    Arrays.fill(liveLimitsByMeter, new int[0]);
+    for (int id : liveLimits) {
+      int[] before = liveLimitsByMeter[meterByLimit[id]];
+      int[] more = Arrays.copyOf(before, before.length + 1);
+      more[before.length] = id;
+      liveLimitsByMeter[meterByLimit[id]] = more;
+    }
   }
 
   static MeterIndex of(List<Limit> limits) {
