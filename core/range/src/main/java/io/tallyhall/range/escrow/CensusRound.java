@@ -13,6 +13,7 @@ import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,14 +92,16 @@ final class CensusRound {
 
   /** The budgets for which every answer is of the odd round that home is still in. */
   List<DenialGrounds.Gathering> gathered(Account account) {
+    Set<Budget> behind = new HashSet<>();
+    for (EscrowMessage.Report answer : tiling) {
+      answer.statuses().stream()
+          .filter(status -> status.round() != account.peek(status.budget()).round())
+          .forEach(status -> behind.add(status.budget()));
+    }
     List<DenialGrounds.Gathering> gathered = new ArrayList<>();
     for (Budget budget : budgets) {
       Allotment pool = account.peek(budget);
-      if (pool.isGathered()
-          && tiling.stream()
-              .flatMap(answer -> answer.statuses().stream())
-              .allMatch(
-                  status -> !status.budget().equals(budget) || status.round() == pool.round())) {
+      if (pool.isGathered() && !behind.contains(budget)) {
         gathered.add(new DenialGrounds.Gathering(budget, pool.round()));
       }
     }
