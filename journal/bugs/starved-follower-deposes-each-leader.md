@@ -21,12 +21,12 @@ On five real nodes of an overloaded machine it was not enough (one run each). Te
 
 **Second fix.** A follower grants its own leader's pre-vote for a later term, since that leader has stepped down. Only pre-votes change, and they do not bear on safety.
 
-| Longest time with no charge allowed, s | First pair | Second | Third |
-|---|--:|--:|--:|
-| Before | 40.7 | 30.5 | 26.5 |
-| After | 16.3 | 14.3 | 18.3 |
+| Longest time with no charge allowed, s | First pair | Second | Third | Fourth | Fifth |
+|---|--:|--:|--:|--:|--:|
+| Before | 40.7 | 30.5 | 26.5 | 28.5 | 28.4 |
+| After | 16.3 | 14.3 | 18.3 | 22.9 | 34.6 |
 
-Each pair ran side by side on four cores of a crowded machine. Five earlier runs without the fix took 12 to 57 s, so the noise is large.
+Each pair ran side by side on four cores of a crowded machine. In the last two, the build with the fix had other later changes too. Five other runs without the fix took 12 to 57 s, and one with it took 53 s. So the noise is as large as the gain, and the fix does not end the bug.
 
 **What is left.** A starved node [does not finish a turn in every waking](slow-peer-election.md#the-trace-of-a-cold-start). Its answers are then over 3 s apart, so its leader also loses the agreed time now and then. The case stays among the known issues.
 
