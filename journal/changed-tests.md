@@ -664,7 +664,7 @@ A model that wrote none of these changes judged them, including those of the las
 | The reference | Six changes follow the wallet's or the manual's rules, though the rollover cap changed on both sides at once. **Three rules for subjects copy the ledger**, and the manual was changed for two. In a run, the former reference differed in 6 of CI's 300 histories, all on those three. In seed 67, a subject's ended period with 200 of overage can no longer be read after its anchor changes and returns. |
 | `RiggedCustomer` | **It is looser.** No call after an outage meets a hold's 250 ms of grace any more. The 300 histories also passed with the former timing, as did the smaller mix whose test was deleted. |
 | `RandomCustomer` | **Its workload is easier.** It logs first holds and denials as the manual already asked, and so avoids two known issues. Its new busy seed also accepts a lost or invented threshold alert beside holds. |
-| `KeyOutcome.extendsFrom` | It is looser, as the new rule of call numbers requires: a resent report may count from its first copy. **No doctored history tests that, and no audit sees a late copy extend a hold.** |
+| `KeyOutcome.extendsFrom` | It is looser, as the new rule of call numbers requires: a resent report may count from its first copy. `LateCopyAuditTest` has since been added for that, with a rule that sees a late copy extend a hold. |
 | `Conservation.isForgotten` | It corrects a wrong expectation for wallets, but is looser for all limits. A period with 41 newer ones may now vanish unchecked while an older one stays. |
 | `PlansTest` | Two comparisons ignore `decidedAtMs`, so **any stamp passes**, where a millisecond or so had to be allowed. The rest is stricter or as strict. |
 | `Rig.ask`, `DecidingTest`, `DueOrderTest` | They follow the rule that no key shares a change's millisecond. The comparison with the reference uses `send`, and still meets that case. |

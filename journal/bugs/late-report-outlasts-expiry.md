@@ -16,11 +16,11 @@
 | Count from the client's estimate of the cluster's time | After the caller's machine is suspended, the estimate is too early and shortens the hold |
 | Read the leader's time first, as Java's `extend` does | It is exact. But it doubles a stream's round trips and log entries, and needs new HTTP fields that nodes of 0.6.0 refuse |
 
-**Fix.** A sender numbers its calls in the order in which they begin (`CallNumber`). From format 7 a hold keeps each sender's highest number and the time from which that counted (`Renewals`). A call with that number or a lower one had begun by then, so it counts from then. No caller's clock is trusted, and no round trip is added. The numbers travel in a header, which nodes of 0.6.0 ignore, and a node numbers the reports that it forwards for other callers.
+**Fix.** A sender numbers its calls in the order in which they begin (`CallNumber`). From format 7 a hold keeps each sender's highest number and the time from which that counted (`Renewals`), and [earlier calls that asked for longer](late-copy-extends-from-later-call.md). A call with that number or a lower one had begun by then, so it counts from then. No caller's clock is trusted, and no round trip is added. The numbers travel in a header, which nodes of 0.6.0 ignore, and a node numbers the reports that it forwards for other callers.
 
 **Wrong guesses.** I first meant to number HTTP requests, but a copy to a second node would then look like a later call. My first draft also ignored the time that an extension had read, and kept only one sender.
 
-**Cost.** About 14 bytes in a hold for each of at most eight senders. A leader of 0.6.0 is [sent no numbers](numbered-reports-choke-old-node.md). A copy still extends its hold if it has no number, if eight other senders came between, or before the upgrade has ended. Two clones of one running process must not share a hold, since they share a series.
+**Cost.** About 17 bytes in a hold for each of at most 16 calls. A leader of 0.6.0 is [sent no numbers](numbered-reports-choke-old-node.md). A copy still extends its hold if it has no number, if 16 such calls came between, or before the upgrade has ended. Two clones of one running process must not share a hold, since they share a series.
 
 **Left.** A copy with no number has the bytes of a new call, so the proof above holds for it. `late-unnumbered-report-extends-hold` shows that on a real node, where a charge that fits is denied 1.5 s after the answered expiry.
 
