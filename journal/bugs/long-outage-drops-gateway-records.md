@@ -6,11 +6,13 @@
 
 **Cause.** The hour was there so that one stalled workspace could not keep a node's memory for follow-ups for good.
 
-**Fix.** After an hour a call goes to the back of the line on disk, and a record says how old it is from then on. If there is no room there, it goes on in memory. Only the cluster's answer ends it.
+**Fix.** Only the cluster's answer ends a call. After an hour, a record says how old it is.
 
-**Cost.** A range that never returns keeps its calls on that disk, within the bound of 1 GiB.
+**A fix that failed.** At first an hour-old call moved to the back of the line on disk. A model found that a full disk then lost its old file without getting the new one, so a kill lost 3,328 of 20,000. Keeping the old file until the new one is written could jam the folder at its bound. The move made room for only one memory's worth an hour, so it was dropped.
 
-**Tests.** `GateTest.aWorkspacesFollowUpsTakeTurnsInAWindowAndLeaveMemoryAfterAnHour`, which used to assert the loss, and `aRecordThatCannotLeaveMemoryAfterAnHourGoesOnAndSaysHowOldItIs`.
+**Cost.** While one stalled workspace's calls fill that memory, other undecided calls wait on disk until its range is back.
+
+**Tests.** `GateTest.aWorkspacesFollowUpsTakeTurnsInAWindowUntilTheyAreDecided`, which used to assert the loss, and `anHourOldRecordSaysHowOldItIsAndKeepsItsCopy`.
 
 ## What is left
 

@@ -99,16 +99,11 @@ public final class Backlog {
 
   /** Returns false if it had to give the call up. */
   boolean store(FollowUp followUp) {
-    boolean isKept = offer(followUp);
-    if (!isKept) {
+    if (unwritten.size() >= mostOpen) {
       abandon(followUp, "there is no room in memory or on disk");
+      return false;
     }
-    return isKept;
-  }
-
-  /** Stores it if there is room. */
-  boolean offer(FollowUp followUp) {
-    return unwritten.size() < mostOpen && unwritten.add(followUp);
+    return unwritten.add(followUp);
   }
 
   /** For one that takes memory already. */

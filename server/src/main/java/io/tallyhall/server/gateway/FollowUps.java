@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class FollowUps {
   static final long PAUSE_MS = 1_000;
 
-  /** A call then makes way in memory for those that wait on disk. */
+  /** A record that has waited longer says how old it is, since its key may be forgotten. */
   static final long PATIENCE_MS = 3_600_000;
 
   /** Half of the time that the cluster has to answer. */
@@ -32,14 +32,14 @@ final class FollowUps {
   private static final class Task {
     FollowUp followUp;
     boolean awaitsAnswer;
-    final long untilMs;
+    final long oldAtMs;
     final boolean cameFromFile;
     final Runnable dropFromFile;
 
-    Task(FollowUp followUp, long untilMs, boolean cameFromFile, Runnable dropFromFile) {
+    Task(FollowUp followUp, long oldAtMs, boolean cameFromFile, Runnable dropFromFile) {
       this.cameFromFile = cameFromFile;
       this.followUp = followUp;
-      this.untilMs = untilMs;
+      this.oldAtMs = oldAtMs;
       this.dropFromFile = dropFromFile;
     }
   }
@@ -125,12 +125,8 @@ final class FollowUps {
         // The next run would not know of this attempt.
         return;
       }
-      if (cluster.monotonicMs() > task.untilMs) {
+      if (cluster.monotonicMs() > task.oldAtMs) {
         task.followUp = task.followUp.resumedAt(backlog.nowMs());
-        if (backlog.offer(task.followUp)) {
-          end(task);
-          return;
-        }
       }
       FollowUp followUp = task.followUp;
       String hash = followUp.unconfirmedToken();

@@ -199,7 +199,7 @@ class GateTest {
   }
 
   @Test
-  void aWorkspacesFollowUpsTakeTurnsInAWindowAndLeaveMemoryAfterAnHour() throws IOException {
+  void aWorkspacesFollowUpsTakeTurnsInAWindowUntilTheyAreDecided() throws IOException {
     startNode(100 * HEAP_FOR_THREE);
     for (int i = 0; i <= FollowUps.WINDOW; i++) {
       gate.followUp(recordOf("r" + i, ONE), null);
@@ -215,26 +215,23 @@ class GateTest {
 
     refuseAll();
     cluster.pass(FollowUps.PATIENCE_MS);
-    assertThat(backlog.open.sum()).isZero();
     assertThat(answerAll()).hasSize(FollowUps.WINDOW + 2);
+    assertThat(backlog.open.sum()).isZero();
     assertThat(backlog.abandoned.sum()).isZero();
   }
 
   @Test
-  void aRecordThatCannotLeaveMemoryAfterAnHourGoesOnAndSaysHowOldItIs() {
+  void anHourOldRecordSaysHowOldItIsAndKeepsItsCopy() throws IOException {
+    Decide record = recordAnswered(BUSY, BUSY);
+    backlog.flush();
     freeDiskBytes = 0;
-    for (int i = 0; i < 6; i++) {
-      gate.followUp(recordOf("r" + i, ONE), null);
-    }
-    refuseAll();
     backlog.noteClusterTime(System.currentTimeMillis() + DAY_MS);
     cluster.pass(DAY_MS);
+    List<Decide> resent = cluster.unanswered.stream().map(sent -> (Decide) sent.request()).toList();
+    killAfterAFlush();
 
-    assertThat(cluster.unanswered)
-        .hasSize(3)
-        .allMatch(sent -> ((Decide) sent.request()).firstSentAtMs() > 0);
-    freeDiskBytes = Long.MAX_VALUE;
-    assertThat(answerAll()).hasSize(6);
+    assertThat(answerAll()).containsExactly(record.key());
+    assertThat(resent).singleElement().matches(call -> call.firstSentAtMs() > 0);
   }
 
   private void refuseAll() {
