@@ -8,6 +8,8 @@
 
 **Fix.** A console's key is now the day, the amount and a count. So any console can look up today's and yesterday's grants of that amount, spent or not. Settling looks too. Two consoles that send the same top-up at once use one key.
 
+**A slip.** The key was first chosen before the question. A model found that a colleague could take it meanwhile, so "Grant it again" granted nothing. The console now looks again after each answer, and chooses the key as it sends.
+
 **Not chosen.** Listing spent grants needs a new request in the protocol.
 
 **Cost.** Two more reads, and one for each such grant. If a colleague grants the same amount on the day that your grant was lost on its way, settling yours finds theirs, and the console says that this may be so. A spent twin from before yesterday brings no question.

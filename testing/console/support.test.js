@@ -130,6 +130,25 @@ test("asks at another address even if the first top-up is spent", async () => {
   assert.equal(await granted("spent"), 500);
 });
 
+test("makes a confirmed grant though a colleague granted as much during the question", async () => {
+  const grantElsewhere = (count) =>
+    api("POST", "workspaces/both/limits/tokens/grants", {
+      key: `console-${new Date().toISOString().slice(0, 10)}-500-${count}`,
+      amount: 500,
+    });
+  await visit("both");
+  await grantElsewhere(1);
+  await reviewGrant("500");
+  await press("Confirm");
+  await see("-500-1”");
+  await grantElsewhere(2);
+  await press("Grant it again");
+  await see("-500-2”");
+  await press("Grant it again");
+  await see(/Granted 500\./);
+  assert.equal(await granted("both"), 1_500);
+});
+
 for (const days of [0, 1]) {
   test(`settles no grant that was made at another address ${days} days on`, async () => {
     const workspace = `settling-${days}`;

@@ -145,9 +145,7 @@ async function open(prepare) {
       leave.textContent = "Close";
       if (mayRepeatAnother) {
         const { made, next } = await keysFor(path, body.amount);
-        body.key ||= next;
         const twins = made.includes(body.key) ? [] : unseen(path, made);
-        mayRepeatAnother = false;
         if (twins.length > 0) {
           show([heading(title), ...twinWarning(twins, body.amount, earlier)], leave, [
             "Grant it again",
@@ -158,6 +156,9 @@ async function open(prepare) {
           ]);
           return;
         }
+        // Not sooner, since a colleague may take that key while the worker thinks.
+        body.key ||= next;
+        mayRepeatAnother = false;
       }
       const result = verdict(change.done(await send()));
       if (kept && dialog.open) {
