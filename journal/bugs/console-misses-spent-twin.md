@@ -12,6 +12,9 @@
 
 **Not chosen.** Listing spent grants needs a new request in the protocol.
 
-**Cost.** Two more reads, and one for each such grant. If a colleague grants the same amount on the day that your grant was lost on its way, settling yours finds theirs, and the console says that this may be so. A spent twin from before yesterday brings no question.
+**Cost.** Two more reads, and one for each such grant. A spent twin from before yesterday brings no question.
+
+**Left, and new with this fix.** If your grant is lost on its way and a colleague grants the same amount that day, your resend replays theirs. The console says that this may be so, but one top-up of two is missing until you enter it again.
+A key that every console can find cannot also say whose it is, so the cure is a list of spent grants. We kept the fix, since an equal grant for the same customer is more often the same top-up, and a missing one can still be made while a spent one cannot be taken back. "expected to fail: makes both" shows it.
 
 **Tests.** "asks at another address even if the first top-up is spent" and the two "settles no grant" tests in `testing/console/support.test.js`.

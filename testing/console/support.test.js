@@ -130,18 +130,32 @@ test("asks at another address even if the first top-up is spent", async () => {
   assert.equal(await granted("spent"), 500);
 });
 
+const grantElsewhere = (workspace, count) =>
+  api("POST", `workspaces/${workspace}/limits/tokens/grants`, {
+    key: `console-${new Date().toISOString().slice(0, 10)}-500-${count}`,
+    amount: 500,
+  });
+
+test("warns that a colleague's equal grant may stand for one that was lost", async (context) => {
+  await visit("rivals");
+  await loseGrant("500", { arrives: false });
+  await grantElsewhere("rivals", 1);
+  await press("Confirm");
+  await see("this may be that grant");
+
+  const total = await granted("rivals");
+  await context.test("expected to fail: makes both", { todo: "they share a key" }, () =>
+    assert.equal(total, 1_000),
+  );
+});
+
 test("makes a confirmed grant though a colleague granted as much during the question", async () => {
-  const grantElsewhere = (count) =>
-    api("POST", "workspaces/both/limits/tokens/grants", {
-      key: `console-${new Date().toISOString().slice(0, 10)}-500-${count}`,
-      amount: 500,
-    });
   await visit("both");
-  await grantElsewhere(1);
+  await grantElsewhere("both", 1);
   await reviewGrant("500");
   await press("Confirm");
   await see("-500-1”");
-  await grantElsewhere(2);
+  await grantElsewhere("both", 2);
   await press("Grant it again");
   await see("-500-2”");
   await press("Grant it again");

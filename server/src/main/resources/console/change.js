@@ -11,8 +11,9 @@ import { count, element, heading, instant, note, verdict } from "./widgets.js";
 const IN_DOUBT =
   "It is not known whether the change was made. Confirm again to find out; it cannot be made twice.";
 const OVERTAKEN = "Somebody else has changed it meanwhile. Close this, and start again.";
-const SETTLED =
-  "The grant that you have just entered was not sent. If a colleague has meanwhile granted the same amount, that may have taken the place of your earlier grant.";
+const NOT_SENT = "The grant that you have just entered was not sent.";
+const MAY_BE_A_COLLEAGUES =
+  "If a colleague has just granted the same amount too, this may be that grant. Yours is then still to be entered.";
 
 // A dialog is for the customer whose page it was opened on.
 addEventListener("hashchange", () => document.querySelector("dialog")?.close());
@@ -160,12 +161,20 @@ async function open(prepare) {
         body.key ||= next;
         mayRepeatAnother = false;
       }
-      const result = verdict(change.done(await send()));
+      const answer = await send();
       if (kept && dialog.open) {
         forget(kept);
         markSeen(path, [body.key]);
       }
-      show([heading(title), result, ...(earlier ? [note(SETTLED)] : [])], close("Close"));
+      const mayBeAnothers = addsUp && answer.replayed && body.key.startsWith(KEY_PREFIX);
+      const notes = [
+        ...(mayBeAnothers ? [MAY_BE_A_COLLEAGUES] : []),
+        ...(earlier ? [NOT_SENT] : []),
+      ];
+      show(
+        [heading(title), verdict(change.done(answer)), ...notes.map((text) => note(text))],
+        close("Close"),
+      );
     };
     show([heading(title), ...question], leave, ["Confirm", confirm]);
   }
