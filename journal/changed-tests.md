@@ -688,6 +688,6 @@ Of the 34 scripts in `testing/fixed-faults`, these differ from their originals i
 
 Two later changes have yet to be checked by another model. `LostIdentityTest` no longer counts `follow-ups/`, which every node now has, among the folders that were set aside. The reference's `Period.turnFinalUnlessWaiting` was changed together with the ledger.
 
-`GateTest` demanded that follow-ups be given up after an hour, which was [the fault](bugs/long-outage-drops-gateway-records.md). It now demands that they leave memory then, and are all billed. It also demanded that the files leave 128 MiB free, which [lost records](bugs/short-disk-stores-no-records.md). It now holds them to a quarter of what is free, with the same margin. Another model has yet to check both.
+`GateTest` demanded that follow-ups be given up after an hour, which was [the fault](bugs/long-outage-drops-gateway-records.md). It now demands that they are all billed. It also demanded that the files leave 128 MiB free, which [lost records](bugs/short-disk-stores-no-records.md). It now holds them to a quarter of what is free, with the same margin. Another model has yet to check both.
 
 The simulation's `SavingCustomer` had copied [a fault of rollover](bugs/capped-size-never-rolls-again.md). It still demands one exact limit, by the mended rule. The reference now also expects a subject's last period under replaced limits, and has [two changes](reference.md#later-changes-to-it) for a size that ends twice. Another model has yet to check these.
