@@ -52,7 +52,6 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 A seed repeats its run only on the build that found it. The first four ran with `--lanes 0.4`.
 
-- In seed 103967 of `2a33c035`, an ended period had overage and no holds, and its limit had no grants or rollover. It was not final after a minute, while holds of 12 hours were open in the next period. `Settlement.mayYetBePaid` seems to wait for them, though they cannot have its size.
 - In seed 21607 of be33916d, the nodes' times were ten days apart after many leaps, and one node was lost. Such a step must last for 600 s, which is longer than the simulation waits. Whether it would then have ended was not tried.
 - In seed 21617 of be33916d, two of three running nodes had the same wrong time, so no repair was allowed. `status` advised setting their clocks, which the simulated operator does not do.
 - In seed 8981 of 6a9e7859, a node came back on an old disk at a new address, and heard no node that had stayed in place. It stayed unready, and its log said what to do.

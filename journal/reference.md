@@ -52,6 +52,7 @@ The model that then mended the ledger made these changes, after reading both. So
 | The rollover cap counts what the current period has used of the balance. | The rules let no hold add to the balance, and the simulation's audit demanded it. The ledger had the same fault, and both were changed. |
 | A subject's counter goes on only from a limit that stood in its current period. | limits.md says that a replacement counts from zero, and rule 5 shares only a period that still runs. |
 | No size rolls over into a balance that a deletion has taken back. | By rule 3, an ended period's debt reaches its own size, even if the limit is deleted. |
+| A period does not wait to turn final for a size that no hold can return. | [Nothing could repay its overage](bugs/spent-size-delays-final.md). Both sides were changed together. |
 | An override outlasts a PUT that changes only the softness. | **This follows the ledger**, which did so in 0.6.0 too. api/http.md said otherwise, and was changed. |
 | A subject's refund of an ended period shows under the live limit that counts alike. | **This follows the ledger**, whose change is in the changelog. |
 | A limit is not resumed once its subjects' counters have gone on in a period with another end. | **This follows the ledger**, which does so on purpose. Its ended period [stays readable](bugs/subjects-last-period-unreadable.md). |
@@ -73,6 +74,9 @@ At 97dd1083, 6 of the 100,000 new histories from seed 2000000 differ.
 
 Of earlier runs, seeds 208797 and 213722 now agree, and 242356 is of the table's first kind.
 In seed 210620, a replaced soft limit's hold gets its pledge only when the wallet opens, and so takes a refund's room while it is open. plans.md allows that, since what is held comes off the new limit.
+
+With the ledger's last fix of bills, 20c9fcc5, on top of e324e65f, 1 of 61,000 new histories differs. They were 20,000 each from the seeds 5000000 and 5100000, and 21,000 from 5200000.
+In seed 5210811, a replaced period with overage turns final while the reference still waits for a hold of an earlier period. It seems that the wallet never took that period in, and the hold could repay nothing. The amounts agree, but a later raise would repay that overage only in the reference.
 
 ## What it leaves out
 

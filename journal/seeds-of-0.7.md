@@ -20,7 +20,7 @@ On `88fe951c`, which has the fixes below, 250 seeds from 210,000 ran, and none f
 | 103537 | [A node moved during a change of lanes](bugs/moved-node-amid-a-lane-change.md) | Fixed |
 | 104182 | [Bursts kept a range's waits short](bugs/bursts-keep-waits-short.md) | Fixed |
 | 105389 | [A far node slowed a split workspace](bugs/far-node-slows-split-grants.md) | Open |
-| 103967 | A period waited to turn final for holds of the next one | An [open lead](open-leads.md#stalls) |
+| 103967 | A period waited to turn final for holds of the next one | [Fixed](bugs/spent-size-delays-final.md) |
 | 105097, 105826 | Empty periods went wrong where nodes' zone tables differed | [Open leads](open-leads.md#bills) |
 
 ## Where the simulation asks too much
