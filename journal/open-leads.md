@@ -20,6 +20,8 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 ### Bills
 
+- Just after a purge, a returning workspace's old grant key replayed `granted` and gave nothing. That was one run, with leaping clocks.
+- By reading, `Retry-After` takes a hold's expiry to free even the room of its reported work, so it can be early. It is always 5 for a subject's hold.
 - In seed 105097 of `21438b6c`, a restored cluster was backed up and restored again, and raised an empty period's `final` alert anew. It had the same id and figures, and another time. The nodes' zone tables differed.
 - In seed 105826 of `21438b6c`, the nodes' zone tables differed by seconds. After 60 idle hours, a limit with alerts opened an empty past period that began 1 s after the end of the one before. That one seems to have been dropped by then.
 - In seed 402 of `CallBackTest`, a split and an unsplit workspace left 120 units under different grants. ([story](exact-credit.md))
@@ -32,6 +34,7 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 ### Restores
 
+- After a backup of 0.6.0, an upgrade and a restore, a later refund gave other room than in the old cluster, in 3 of 1,500 random workspaces. Two of those had a take-back.
 - The feed may give a row twice if its reader's first pass after a restore takes over an hour. ([story](line-items.md))
 - A restored reserve may replay with the time of its first late report. ([story](promise-check-of-0.6.md))
 - The old cluster may still decide for a Java client that connected to the new one before its restore ended. ([story](lives.md))
@@ -67,6 +70,7 @@ A seed repeats its run only on the build that found it. The first four ran with 
 - `status` may count too few unavailable ranges with relays, or beyond 64 idle ranges. Among 750 nodes, a third of its reads were stale. ([story](control-plane-under-load.md))
 - Reads of past usage delayed other workspaces by 2.1 s on a crowded machine. ([story](bugs/past-usage-reads-freeze-node.md))
 - With one node of 0.6.0 and a cut between the two new ones, `status` once said `partly_unavailable`. No calls were tried.
+- On three saturated cores with lanes, a node once stayed unready for 72 s after a restart, while `status` twice said `healthy`.
 - A drain was once refused just after a restart and a pause.
 - A frozen node left up to 11 calls unanswered. ([story](frozen-nodes.md))
 - One stalled workspace's gateway records may fill a node's memory for them, and delay those of others.
