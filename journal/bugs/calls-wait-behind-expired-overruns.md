@@ -14,6 +14,7 @@
 - Ends keep no order while one source pays for them and for all overruns (`DueOrder.hasOnePayerFor`). That source is the size, or else the next grant if holds have pledged no other.
 
 **A wrong bill that this also fixed.** Only a complete census used to tell home of an overrun. While a third range was away, a charge elsewhere took the room of an expired stream whose own range was well. The new test showed that on the old code.
+Telling home only with claims was too late: a model showed on real nodes that charges still overtook such a stream after a freeze of 3 s. A holder now also sends an empty batch as soon as its overruns have doubled (`DueOrderTest.homeHearsOfAnOverrunWhileAThirdRangeIsAway`).
 
 **Rejected.** A range could decide alone while its share covers both the call and its overruns. But it cannot see which grant would pay for which.
 

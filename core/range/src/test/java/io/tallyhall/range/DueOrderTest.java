@@ -17,6 +17,7 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
@@ -226,6 +227,26 @@ class DueOrderTest {
     overrunWhileTheLastRangeIsAway(
         "plain", 0, 11, new Request.PutLimit(SHOP, "rate", rate, 900, null, 0));
     assertThat(rig.charge(rig.keyIn(0), 1).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void homeHearsOfAnOverrunWhileAThirdRangeIsAway(int range) {
+    begin("plain", 4);
+    String key = rig.keyIn(range);
+    stream(key, 10, 0, START_MS + MINUTE_MS);
+    rig.ranges.getLast().frozen = true;
+    for (long total : List.of(20L, 800L)) {
+      decided(rig, Decide.report(SHOP, key, tokens(total), 1));
+      rig.passWithoutRest(50);
+    }
+    RangeMachine home = (RangeMachine) rig.ranges.getFirst().machine;
+    assertThat(home.ledger().accounts().sharingHash(Position.home(SHOP)))
+        .singleElement()
+        .satisfies(account -> assertThat(account.overruns().on(0)).isGreaterThanOrEqualTo(790));
+    rig.ranges.get(1).frozen = true;
+    rig.skipTo(START_MS + 2 * MINUTE_MS);
+    assertThat(rig.charge(rig.keyIn(2), 300).status()).isIn(Status.BUSY, Status.DENIED);
   }
 
   /** The stream is older than the last grant, so it cannot end without a census. */
