@@ -51,11 +51,11 @@ class WalletRacesTest {
   /** If so, amounts reach the greatest, there are two meters, and the clock also steps back. */
   private boolean isExtreme;
 
-  /** In the named one, home forgets a commit that it has put off. */
+  /** In 1012, home forgets a put-off commit. In 1565, the greatest overage converts. */
   static IntStream seeds() {
     return IntStream.concat(
             IntStream.range(Integer.getInteger("firstSeed", 0), Integer.getInteger("seeds", 150)),
-            IntStream.of(1_012))
+            IntStream.of(1_012, 1_565))
         .distinct();
   }
 

@@ -207,6 +207,8 @@ public final class WalletKeeper {
     }
     wallet.refund(
         terms.key(), Long.MAX_VALUE, pool.pool().adjustments().refunded(), purse.nextSpan());
+    // The bound on overage may have dropped work that those refunds have made room for.
+    requireCount();
   }
 
   void enter(Limit limit, Allotment pool, long size, @Nullable CounterKey predecessor) {
