@@ -20,6 +20,8 @@ Telling home only with claims was too late: a model showed on real nodes that ch
 
 **What still waits.** Home keeps no room in a sliding window or a subject's limit, so a range's calls on those wait for its own overdue overruns on that meter, or of that subject. Ends on a soft limit, beside a debt, or across two grants still go in order, at the old pace. Keeping room in a window was rejected, since streams' totals can pass a rate's size and would then stop every range. `DueOrderTest` has a case that is expected to fail for a window, and one for a soft limit.
 
+**A stall that this caused.** The log has only the sum of the overruns, so a new leader of home adds what it hears to a sum that may have it already. While a range is away no census puts that right, and after two moves of the leader a stream of 3,000 kept all of 10,000 back. Taking the greater of the two was rejected, since a new overrun could then hide behind the absent range's and become overage. The log needs each holder's part. The case `kept-room-grows-with-each-leader` is expected to fail.
+
 **Measured,** in one run each on a crowded machine. Charges were allowed on both meters while the range was away. Behind the 20,000 streams, charges took 2.4 s and a read 5.9 s. Of 12,000 histories, the same one differed from the reference before and after.
 
 **Test.** In `DueOrderTest`: `aStreamThatCannotEndStopsOnlyTheCallsThatNeedItsRoom`, `noCallTakesTheRoomOfAStreamThatNoCensusHasCounted` and `streamsThatOneSourcePaysForEndTogether`. On real processes, see `one-stream-stops-range-while-another-is-away` and `overran-streams-stop-split-workspace` in `testing/fixed-faults`.
