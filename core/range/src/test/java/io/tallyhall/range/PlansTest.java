@@ -333,12 +333,14 @@ class PlansTest {
     assertThat(rig.reserve("k", 1, 1_000).status()).isEqualTo(Status.ALLOWED);
   }
 
-  /** The call waits a millisecond after the plan that it brings. */
+  /** The call waits a millisecond after the plan that it brings, and the rig ticks by 10. */
   private static void assertACheckIsDeniedAsTheFirstCallIs(Rig rig) {
     var checked = (Answer.Denied) rig.ask(Request.Decide.check(SHOP, tokens(101)));
     assertThat(checked.decidedAtMs()).isEqualTo(rig.millis());
     var charged = (Answer.Denied) rig.charge("k", 101);
-    assertThat(charged.decidedAtMs()).isBetween(checked.decidedAtMs(), rig.millis());
+    assertThat(charged.decidedAtMs())
+        .isEqualTo(rig.millis())
+        .isLessThanOrEqualTo(checked.decidedAtMs() + 10);
     assertThat(checked).usingRecursiveComparison().ignoringFields("decidedAtMs").isEqualTo(charged);
   }
 

@@ -234,6 +234,10 @@ class GateTest {
     assertThat(resent).singleElement().matches(call -> call.firstSentAtMs() > 0);
   }
 
+  private void assertOnlyTheNoteOfTheTimeIsLeft() {
+    assertThat(data.resolve(Backlog.FOLDER)).isDirectoryNotContaining(it -> !it.endsWith("time"));
+  }
+
   private void refuseAll() {
     while (!cluster.unanswered.isEmpty()) {
       cluster.answer(BUSY);
@@ -252,7 +256,7 @@ class GateTest {
     cluster.pass(FollowUps.PAUSE_MS);
 
     assertThat(answerAll()).containsExactlyInAnyOrderElementsOf(keys);
-    assertThat(data.resolve(Backlog.FOLDER)).isDirectoryNotContaining("glob:**.calls*");
+    assertOnlyTheNoteOfTheTimeIsLeft();
     assertThat(backlog.storedBytes()).isZero();
   }
 
@@ -286,7 +290,7 @@ class GateTest {
 
     assertThat(told).containsExactly(Status.UNKNOWN, Status.UNKNOWN);
     assertThat(answerAll()).containsExactlyInAnyOrder(inDoubt.key(), underWay.key(), record.key());
-    assertThat(data.resolve(Backlog.FOLDER)).isDirectoryNotContaining("glob:**.calls*");
+    assertOnlyTheNoteOfTheTimeIsLeft();
   }
 
   @Test
@@ -298,7 +302,7 @@ class GateTest {
     killAfterAFlush();
 
     assertThat(answerAll()).containsExactlyInAnyOrder(inDoubt.key(), record.key());
-    assertThat(data.resolve(Backlog.FOLDER)).isDirectoryNotContaining("glob:**.calls*");
+    assertOnlyTheNoteOfTheTimeIsLeft();
   }
 
   @Test
@@ -449,7 +453,7 @@ class GateTest {
     backlog.flush();
 
     assertThat(backlog.storedBytes()).isZero();
-    assertThat(folder).isDirectoryNotContaining("glob:**.calls*");
+    assertOnlyTheNoteOfTheTimeIsLeft();
   }
 
   @Test
@@ -489,7 +493,7 @@ class GateTest {
     killAfterAFlush();
 
     assertThat(answerAll()).containsExactlyInAnyOrderElementsOf(keys);
-    assertThat(data.resolve(Backlog.FOLDER)).isDirectoryNotContaining("glob:**.calls*");
+    assertOnlyTheNoteOfTheTimeIsLeft();
   }
 
   @Test
