@@ -80,5 +80,5 @@ All on four cores of a shared 32-core AMD EPYC VM that was busy with other work,
 | The write to the note, in a loop | 7 to 10 ns |
 | Planted bugs, by 60 seeds with fitting faults | `checkpoint-forgets-the-marks` 12, `mark-outlives-its-lineage` 10, `note-is-never-advanced` 3, `note-accuses-no-disk` 1 |
 
-The supplied unit was not run under systemd, which this machine does not boot. It keeps its runtime folder by a documented setting, and the namespaces show the rest.
+The supplied unit was not run under systemd, which the test machine does not boot. It keeps its runtime folder by a documented setting, and the namespaces show the rest.
 The model with five voters and a crash did not end in 15 minutes, so five voters are covered only by the simulation and `RandomGroupRun`.

@@ -76,7 +76,7 @@ One run each, at `aa5c5458`, which has the rule but not the changes below.
 | `scarce-hiccup` | 1,434 | 1,827 | 541 |
 | `long-holds --scale 2 --nodes 8` | Not run | 10,813, with 19 undecided | 463 |
 
-- **`scarce-split`** never collapsed on this machine. A usual second has 40 ms, since a claim passes two logs, where a neighbour's call passes one and has 16. A split also waits for its range's claims.
+- **`scarce-split`** never collapsed on the test machine. A usual second has 40 ms, since a claim passes two logs, where a neighbour's call passes one and has 16. A split also waits for its range's claims.
 - **`scarce-hiccup`** freezes a node for a second. Its ranges elect new leaders after about half a second, so even the neighbours miss the goal of 300 ms. The rule gained nothing here.
 - **`long-holds`** fell over at second 6, before any hold had expired, so that is another fault. A smaller copy on starved cores showed four things, which were then changed together:
 

@@ -84,7 +84,7 @@ The floors are estimates for 40,000 workspaces, summed over three replicas. Toda
 | Log, collector and compiler | ~0.1 | 1.0 | Nine logs' syncs, and over a kilobyte of garbage |
 | **All** | **~2.5** | **9.9** | |
 
-One node on three cores needs 3.2 µs, and the same work on twelve needs 5.0 to 5.4. We guess that distant or shared cores cost the difference, but this machine has no counters to show it.
+One node on three cores needs 3.2 µs, and the same work on twelve needs 5.0 to 5.4. We guess that distant or shared cores cost the difference, but the test machine has no counters to show it.
 The next step would be to pass calls between threads as flat rows too.
 
 ## On twelve cores

@@ -1,4 +1,4 @@
-# The brief's sizes on 0.6.0
+# The target sizes on 0.6.0
 
 At `125a082`, the split took 6.8 s on 200 servers, and 2,550 founders formed no cluster. Placement and founding have both been redesigned since, and neither size had run again.
 
@@ -93,7 +93,7 @@ The other 3,840,000 a second were all decided, on 0.85 of a core for the median 
 
 ## How few large servers would do
 
-This is calculated, and was not run. The brief's load is 1.8 million decisions a second, or 2.4 million calls with its settlements and reads. Two measurements give the same answer.
+This is calculated, and was not run. The target load is 1.8 million decisions a second, or 2.4 million calls with its settlements and reads. Two measurements give the same answer.
 
 | From | Calculation | Servers of 32 cores |
 |---|---|--:|

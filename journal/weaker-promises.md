@@ -1,4 +1,4 @@
-# Where the manual promised less than the brief
+# Where the manual promised less than the requirements
 
 ## The manual of 0.4.0
 
@@ -12,7 +12,7 @@ A model listed 29 such places. Each was a bug to fix, or is a limit with a reaso
 | 4 | Bad disks on a minority only; none with one replica | Limit. A decision is on a majority's disks, and nowhere else |
 | 5 | Wrong clocks on a minority only | Narrowed: a step of most clocks is [no longer followed at once](bugs/most-clocks-jump-ahead-briefly.md). A lasting one cannot be told from a correction |
 | 6 | `vouch` believes an old disk; both of a pair go on | Bugs: [old disks](bugs/vouch-for-old-disk.md), [pairs](bugs/both-go-on-alone.md) |
-| 7 | Disks that lie on a majority, and nodes that lie | Limit. The data is then nowhere, and the brief asks for crashes only |
+| 7 | Disks that lie on a majority, and nodes that lie | Limit. The data is then nowhere, and the requirements ask for crashes only |
 | 8 | A live majority can wait | Limit. Each wait needs two faults, and `status` names it. In most a restarted disk may be old. Damaged records beside a down node wait only because such a replica gives no snapshot. A [majority's move](bugs/copies-beside-refusing-firewall.md) now waits too, with no fault |
 | 9 | Two more losses in a repair | [Open](bugs/no-way-back.md). Waiting is the only safe course for this protocol |
 | 10 | A node may refuse to start | Narrowed: [damage](bugs/grown-cluster-refuses-damage.md) is rebuilt from peers. With a range's only replica damaged, starting would misread the only copy. With both identity files lost it [rejoins](bugs/both-identity-files-lost.md) if every range decides without it |
@@ -38,7 +38,7 @@ A model listed 29 such places. Each was a bug to fix, or is a limit with a reaso
 
 ## The manual of 0.6.0
 
-A model listed 15 places where it promised less than the brief (X), 22 where it contradicted itself (Y), and 26 results that a warning excused (Z).
+A model listed 15 places where it promised less than the requirements (X), 22 where it contradicted itself (Y), and 26 results that a warning excused (Z).
 Where two pages disagreed, we kept the stronger promise if we could. Otherwise the table says why not, and both pages now say the same.
 
 | Items | The caveat | Now |

@@ -68,7 +68,7 @@ a second code path. What remains is one packet each way for each request of 264 
 
 ## Cache misses
 
-A miss costs about 300 ns on this machine, and holds took a third of the hot thread: five objects each, in sorted pages that shifted half
+A miss costs about 300 ns on the test machine, and holds took a third of the hot thread: five objects each, in sorted pages that shifted half
 their entries on every write. They are now one array each, in unsorted pages, and are fetched 32 at a time so that the misses
 overlap. Shifting the Raft logs' lists twice a second took up to 5 ms under ZGC's barriers, so they drop whole chunks.
 

@@ -14,4 +14,4 @@
 
 **Cost.** While calls are left undecided, a node writes up to 20 small files a second.
 
-**Tests.** `GateTest.theNextRunFinishesWhatAKillLeaves`. `theNextRunBillsARecordThatAKillMetUnderWay` shows what is left, and is expected to fail.
+**Tests.** `GateTest.theNextRunFinishesWhatAKillLeaves`. `theNextRunBillsARecordThatCameJustBeforeAKill` shows what is left, and is expected to fail.

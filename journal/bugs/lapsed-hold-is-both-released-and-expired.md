@@ -1,6 +1,6 @@
 # A lapsed hold is both released and expired
 
-**Found by** a model that tested this round's fixes on real processes.
+**Found by** a model that tested the fixes for 0.7.0 on real processes.
 
 **How it shows.** A hold expires and is then released. A report's conflict says `"hold": "released"`, while a look-up and a resent reserve say `expired`. No bill is wrong. `bench` also reported "an expired hold was settled".
 

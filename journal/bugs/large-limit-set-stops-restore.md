@@ -1,6 +1,6 @@
 # One large workspace stopped a whole restore
 
-**Found by** a model that tested this round's fixes on real processes.
+**Found by** a model that tested the fixes for 0.7.0 on real processes.
 
 **How it showed.** A workspace had 1.2 MiB of limits, within its bound of 4 MiB. Its backup succeeded, and the restore failed for every tenant.
 

@@ -1,6 +1,6 @@
 # Clients of 0.6.0 dropped a bill after an expired hold was released
 
-**Found by** a model that tested this round's fixes on real processes. No release had the fault.
+**Found by** a model that tested the fixes for 0.7.0 on real processes. No release had the fault.
 
 **How it showed.** The final report got `conflict` with `"hold": "expired"`. All three older clients gave up, and billed 0 of 600.
 

@@ -1,6 +1,6 @@
 # A stored webhook on port 0 stopped an upgraded node
 
-**Found by** a model that tested this round's fixes on real processes. No release had the fault.
+**Found by** a model that tested the fixes for 0.7.0 on real processes. No release had the fault.
 
 **How it showed.** The node exited while it started.
 

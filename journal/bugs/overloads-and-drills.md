@@ -10,7 +10,7 @@ A model tried these again, to see whether a collapse outlasts its cause. It had 
 | `last-drop.json --scale 0.05 --protocol http` | It recovered from its cold start. When the budget ran out it nearly stopped for several seconds, and its backlog was falling when the run ended. 8,559 of 240,000 were undecided. Not traced |
 
 `last-drop` was run once more in that way, after a control with a roomy budget (`--set groups.quillbyte.limits.0.cover=10`), at load averages of 20 to 25 on 32 cores.
-The control failed too: 31,048 of the hot workspace's 240,000 were undecided, against 54,969 with the budget that ends. So this machine cannot tell the fault from overload, and it has no case.
+The control failed too: 31,048 of the hot workspace's 240,000 were undecided, against 54,969 with the budget that ends. So the test machine cannot tell the fault from overload, and it has no case.
 Nor is it ruled out: the control worked off its backlog, while the other's grew again once denials began. Both audits were clean.
 
 On a quiet machine of 32 cores it did not happen, in three alternating pairs of 0.4.0 and cdd9a7ae: nothing was undecided, and the worst second's p99 was 84 to 94 ms against 77 to 111.

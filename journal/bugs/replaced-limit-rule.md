@@ -14,6 +14,6 @@
 
 **Cost.** A link takes about 15 bytes in the limit set. Speed was not measured. A limit keeps 40 links, which only matters if it is replaced and resumed in 40 periods without one reset.
 
-**Still open.** A workspace's own limit takes over one number at the instant of the change. A hold that is released or overrun later does not change that number.
+**What this left.** A workspace's own limit took over one number at the instant of the change, which a later release or overrun did not alter. With [wallets](../wallet.md), the two limits share their size.
 
 **Tests.** `ReplacedLimitTest`, unsplit and split. The simulation's customers now leave and return with a new anchor, which it had avoided.

@@ -1,6 +1,6 @@
 # A backup of 0.6.0 replayed later logs by the old rules
 
-**Found by** a model that tested this round's fixes on real processes. No release had the fault.
+**Found by** a model that tested the fixes for 0.7.0 on real processes. No release had the fault.
 
 **How it showed.** A cluster was backed up, upgraded and used. The restore exited 0, but a top-up was lost and a refund's row had a new id.
 

@@ -1,6 +1,6 @@
 # A restore ended an open hold that had room
 
-**Found by** a model that tested this round's fixes on real processes.
+**Found by** a model that tested the fixes for 0.7.0 on real processes.
 
 **How it showed.** Two holds were open at the backup. After two cuts, with overage and one hold's commit between them, the restore ended the other hold too.
 

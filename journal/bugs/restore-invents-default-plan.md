@@ -1,6 +1,6 @@
 # A restore gave the default plan to a customer whose first PUT was not logged
 
-**Found by** a model that tested this round's fixes on real processes. No release had the fault.
+**Found by** a model that tested the fixes for 0.7.0 on real processes. No release had the fault.
 
 **How it showed.** The restore exited 0, added the free plan beside a contract, and invented 4,000 of overage.
 

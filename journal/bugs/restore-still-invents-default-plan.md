@@ -1,6 +1,6 @@
 # A gap in versions looked like the default plan
 
-**Found by** a model that tested this round's fixes on real processes. No release had the fault.
+**Found by** a model that tested the fixes for 0.7.0 on real processes. No release had the fault.
 
 **How it showed.** There were three faults. A log that lacked a first PUT got the default plan silently. A denied sign-up with a top-up stopped the restore. So did any new customer with a limit of its own, if the backup was of 0.6.0.
 

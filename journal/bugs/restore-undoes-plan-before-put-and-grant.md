@@ -1,6 +1,6 @@
 # A restore undid a plan or an anchor that came before a PUT and a grant
 
-**Found by** a model that tested this round's fixes on real processes. No release had the fault.
+**Found by** a model that tested the fixes for 0.7.0 on real processes. No release had the fault.
 
 **How it showed.** A workspace got a new anchor or a hard plan, then a PUT that left fields out, and then a grant. The restore exited 0, but the limit had its old anchor, or was soft again.
 

@@ -1,6 +1,6 @@
 # A salvage dated a change of plan at the backup
 
-**Found by** a model that tested this round's fixes on real processes.
+**Found by** a model that tested the fixes for 0.7.0 on real processes.
 
 **How it showed.** A split workspace lost its home, while a holder had a later change of plan. Work from before that change was billed by the new size.
 

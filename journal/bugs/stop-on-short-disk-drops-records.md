@@ -6,6 +6,6 @@
 
 **Cause.** That fix left half of the reserve free at all times, even at a stop, when memory is no longer a place to wait.
 
-**Fix.** At a stop, the files may use any free space, up to the same 64 MiB. That may leave a full disk for the operator to clear. A kill on such a disk still loses those records.
+**Fix.** At a stop, the files may use any free space, up to the same 64 MiB. That may leave a full disk for the operator to clear. A running node [now stores them on such a disk too](short-disk-stores-no-records.md).
 
-**Test.** `GateTest.aStopStoresItsRecordsEvenWithinThatHalf`.
+**Test.** `GateTest.aStopStoresItsRecordsEvenBeyondThatQuarter`.

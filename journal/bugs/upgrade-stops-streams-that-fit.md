@@ -1,6 +1,6 @@
 # A change of plan stopped streams that fitted
 
-**Found by** a model that tested this round's fixes on real processes.
+**Found by** a model that tested the fixes for 0.7.0 on real processes.
 
 **How it showed.** A report got `"grown": false`, though a reserve of the extra room was allowed. In one case the new plan had dropped another meter of the hold. In the other it had dropped a daily cap.
 

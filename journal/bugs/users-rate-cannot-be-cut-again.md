@@ -1,6 +1,6 @@
 # A rate for each subject could be cut only 256 times
 
-**Found by** a model that tested this round's fixes on real processes. No release had the fault.
+**Found by** a model that tested the fixes for 0.7.0 on real processes. No release had the fault.
 
 **How it showed.** A sliding or concurrent limit for each subject was cut 256 times. A month later, another cut was still `invalid`.
 
