@@ -236,7 +236,7 @@ What it restored or added has had no further check.
 | `StatusCheck`, `ClusterTruth` | Two excuses for a split that only stopped nodes have applied | Looser, and the old form was wrong: no running node can count those children. The one in `ClusterTruth` held even if the directory knew the child, and **is removed**. Ran: 200 seeds pass |
 | `CallersLog`, `RestoredKey` | The log has `release` lines, as the runbook asks (seed 66019693) | As strict for such a log. One without them is no longer simulated |
 | Simulation, P8 | What remained may be denied in the period before the read's (seed 66024878) | Looser, and right: two clocks may differ, and every stamp must still be within a second |
-| `Runbook` | The operator sets the clocks if no range has a time (seed 66102574) | **Looser: it excuses [a stall](bugs/four-nodes-one-dead-one-wrong-clock.md).** That is now an expected failure and a known issue |
+| `Runbook` | The operator sets the clocks if no range has a time (seed 66102574) | **Looser: it excuses [a stall](bugs/four-nodes-one-dead-one-wrong-clock.md).** That became a known issue, and 0.7.0 has fixed it |
 | `StatusCheck`, a lost leader | A node that still waits for one may be ready for 11 s, not 5 (seed 66030846) | **Looser, and restored** once [the product was fixed](bugs/ready-under-a-lost-leader.md) |
 | `StatusCheck`, a brief return | Also looks just before a process ends (seed 66126374) | The same bounds. It had [joined two short troubles into a long one](bugs/status-check-misses-a-brief-return.md) |
 | `WrongClocks` | No second clock jumps in seeds with a power cut everywhere (seed 66031088) | Looser than just before, and as strict as 0.4.0. Two equally wrong clocks were no minority there. Seeds in which two are a minority lose the combination too |
@@ -374,7 +374,7 @@ The list above had left these out:
 | One expected failure each of `AgreedTimeTest` and `MajorityClockTest` was renamed, and its stall is now the right answer | Follows from the rule that a minority of clocks refuses. Neither stall was fixed |
 | The expected failures of `ReadinessTest`, `ElectionTest` and `DiagnosisTest` demand the right behaviour | Stricter |
 | `VouchTest`'s two tests of witnesses during an upgrade no longer have a node that cannot witness | Right, since 0.5.0 can |
-| No known issue is among the quick ones | **Narrower:** CI only compares the cases with the README, and runs none |
+| No known issue is among the quick ones | **Narrower:** CI only compared the cases with the README. It now runs one |
 | The plain model and most range tests run only at format 6 | **Narrower** for a cluster that is being upgraded, which still cuts by the old rule. Run once at format 5, the two old models pass all 170 seeds |
 | The audit passes a check of 0 beside a full limit, and lets a `limit` fall while it may be what a cut kept | Follows from falling cuts |
 - `WrongClocks`: a second clock that is two days off moves some hours further once its node has lost the time, so that it no longer equals the first. A majority that starts on equally wrong clocks [cannot tell that from downtime](seeds-of-0.6.md#two-equally-wrong-clocks-passed-for-downtime). No demand has changed.
@@ -397,7 +397,7 @@ A second model read these last changes, and ran nothing.
 | Change | Its verdict |
 |---|---|
 | `HandoverTest` | As strict, though a handover may now add four hops to a usual call and not two |
-| The exit after a stand-in | **Looser**, since it excuses a fix that is not built. It has since been limited to a minute, and is a known issue |
+| The exit after a stand-in | **Looser**, since it excuses a fix that is not built. The node [now asks again](seeds-of-0.6.md#a-stand-in-outranked-its-original), and the excuse is gone |
 | The refusal after an adoption; a read that omits a limit | Justified |
 | The check of customers | Looser, as the guide allows. Applied plans and scheduled changes bind no charge until another change is acknowledged |
 | `StatusCheck` | The same with one lane. It misses a node whose only lane with the time has no ranges |
@@ -570,7 +570,7 @@ Models that had not made these changes read them, and gave these verdicts.
 | The clients' `start_empty` | It starts nodes that wait for a restore | As strict |
 | Three gateway scripts | Two give their records an amount. One stalls for 10 s and not 4 | The last one's control no longer does anything |
 
-Those marked in bold have yet to be made strict, except as the next section says.
+The later sections say which of those in bold have been made strict since.
 
 ## A restore that runs the ledger
 
@@ -615,7 +615,7 @@ A model that had made none of these changes read them, and gave these verdicts. 
 The other changed tests only gained cases or followed a signature. Each of the 54 deleted cases of known issues has a test in its place, which its file in [bugs](bugs/) names.
 The simulation draws new random choices, so an old seed may no longer tell the same story.
 
-Those marked in bold have yet to be made strict.
+The next two sections say which of those in bold have been made strict since.
 
 ## The audits, made strict again
 
@@ -661,14 +661,14 @@ A model that wrote none of these changes judged them, including those of the las
 
 | Test or check | Verdict |
 |---|---|
-| The reference | Six changes follow the wallet's or the manual's rules, though the rollover cap changed on both sides at once. **Three rules for subjects copy the ledger**, and the manual was changed for two. In a run, the former reference differed in 6 of CI's 300 histories, all on those three. In seed 67, a subject's ended period with 200 of overage can no longer be read after its anchor changes and returns. |
+| The reference | Six changes follow the wallet's or the manual's rules, though the rollover cap changed on both sides at once. **Three rules for subjects copy the ledger**, and the manual was changed for two. In a run, the former reference differed in 6 of CI's 300 histories, all on those three. In seed 67, a subject's ended period with 200 of overage could no longer be read after its anchor changed and returned. That [is fixed](bugs/subjects-last-period-unreadable.md). |
 | `RiggedCustomer` | **It is looser.** No call after an outage meets a hold's 250 ms of grace any more. The 300 histories also passed with the former timing, as did the smaller mix whose test was deleted. |
 | `RandomCustomer` | **Its workload is easier.** It logs first holds and denials as the manual already asked, and so avoids two known issues. Its new busy seed also accepts a lost or invented threshold alert beside holds. |
 | `KeyOutcome.extendsFrom` | It is looser, as the new rule of call numbers requires: a resent report may count from its first copy. `LateCopyAuditTest` has since been added for that, with a rule that sees a late copy extend a hold. |
 | `Conservation.isForgotten` | It corrects a wrong expectation for wallets, but is looser for all limits. A period with 41 newer ones may now vanish unchecked while an older one stays. |
-| `PlansTest` | Two comparisons ignore `decidedAtMs`, so **any stamp passes**, where a millisecond or so had to be allowed. The rest is stricter or as strict. |
+| `PlansTest` | Two comparisons ignored `decidedAtMs`, so **any stamp passed**, where a millisecond or so had to be allowed. They check it again now. The rest is stricter or as strict. |
 | `Rig.ask`, `DecidingTest`, `DueOrderTest` | They follow the rule that no key shares a change's millisecond. The comparison with the reference uses `send`, and still meets that case. |
-| `GateTest` | It is as strict about calls. A stray file of another name would now pass. |
+| `GateTest` | It is as strict about calls. A stray file of another name would have passed, so it now allows only the note of the time. That passed in a run. |
 | `BorrowedBugsTest` | It is as strict. In a run that ignored the terms of refused pre-votes, neither its old nor its new form failed. `LostVoterTest` and `RandomFaultsTest` did. |
 | The two random restores | They keep every seed, compare no less on those, and gain some. |
 | `ConnectionLimitTest`, `HoldRules`, the other audits and the history check | They are stricter. |
@@ -677,7 +677,7 @@ A model that wrote none of these changes judged them, including those of the las
 
 Each of the eleven deleted cases has a test in its place, though `restore-lowers-replaced-limit` has only a random seed. The four about restores passed again on real processes.
 
-Of the 34 scripts in `testing/fixed-faults`, these differ from their originals in more than the set-up or a stricter verdict:
+Of the 34 scripts that `testing/fixed-faults` then had, these differ from their originals in more than the set-up or a stricter verdict:
 
 - `replica-never-rebuilt` **has lost its trigger**. Its holds are many small pieces, and the fault was one large piece. `LargeStateTest` still has that.
 - `both-go-on-alone` did not demand that either side decides, which hid [a stall](bugs/last-node-has-no-time.md). It now demands a range with two voters, a workspace in such a range, and decisions on one side.
@@ -686,8 +686,36 @@ Of the 34 scripts in `testing/fixed-faults`, these differ from their originals i
 - `restore-bills-overage-after-plan-change` accepts guesses, but demands the same bill.
 - `nginx-gate-bills-refused-users` stalls for 10 s, not 4 s, and four scripts about disks run with one lane.
 
-Two later changes have yet to be checked by another model. `LostIdentityTest` no longer counts `follow-ups/`, which every node now has, among the folders that were set aside. The reference's `Period.turnFinalUnlessWaiting` was changed together with the ledger.
+## From 9a21d764 to 0.7.0
 
-`GateTest` demanded that follow-ups be given up after an hour, which was [the fault](bugs/long-outage-drops-gateway-records.md). It now demands that they are all billed. It also demanded that the files leave 128 MiB free, which [lost records](bugs/short-disk-stores-no-records.md). It now holds them to a quarter of what is free, with the same margin. Another model has yet to check both.
+A model that wrote none of these changes judged all that came after eaeaf9e4, and three from before it: `LostIdentityTest`, the reference's rule for `final`, and `PlansTest`.
+It went by reading, except where a run is named. What it made stricter has had no further check.
 
-The simulation's `SavingCustomer` had copied [a fault of rollover](bugs/capped-size-never-rolls-again.md). It still demands one exact limit, by the mended rule. The reference now also expects a subject's last period under replaced limits, and has [two changes](reference.md#later-changes-to-it) for a size that ends twice. Another model has yet to check these.
+| Test or check | Change | Verdict |
+|---|---|---|
+| `LostIdentityTest` | It does not count `follow-ups/` among the folders that were set aside. | It is as strict. Exactly one other folder must be there, with the same bytes. |
+| `PlansTest` | A check must have the rig's time, and the first call any time from then until its answer. | It was stricter than ignoring the stamps, but let the call wait for 2 s. The call must now have the time of its answer, at most one tick of 10 ms later. That passed in a run. |
+| `GateTest`, after an hour | It demands that all calls are billed, where it demanded that they be given up. | The old expectation was [the fault](bugs/long-outage-drops-gateway-records.md). The count is as exact. |
+| `GateTest`, on a short disk | The files may take a quarter of what is free, where they had to leave 128 MiB. A stop has 100 KiB free, and not 100 MiB. | **The product's bound is wider**, since the old one [lost records](bugs/short-disk-stores-no-records.md). The test holds it to the manual's new bound with the same margin. The stop is stricter. |
+| `SavingCustomer` | A size may roll over again after it has met a full balance. | The old rule copied [a fault](bugs/capped-size-never-rolls-again.md). It still demands one exact limit. |
+| `HarmlessVouches` | It excuses only a refused key, and only where a `vouch` can have left its mark. | It is stricter. |
+| The audit's `HoldRules` | A hold's expiry may move only for a call that has not been answered before. | It is stricter. The rule skips a hold with an unnumbered call, or with more kinds of call than a hold remembers. |
+| `both-go-on-alone` | One side must decide. | It is stricter. |
+| `ReferenceStoriesTest` | Five expected failures must now pass. | It is stricter, and their stories are the same. One passes because the reference changed, and not the ledger. |
+| `DenialWaitsTest`, `FramesTest`, `protocol.txt` | The outlook and the hello have more fields. | They are as strict. The pinned line that changed was in no release, and the hellos of older versions are still pinned. |
+| `ManyGrantsTest`, `FairReadsTest`, `PeerPortsTest`, `MajorityClockTest`, `ShopOnThreeNodes` and the console's tests | Their rigs were split, or got a setting. | They are as strict, with the same steps and defaults. |
+| `WalletRacesTest`, `test_plans.py` | They have more seeds and keys. | They are stricter. |
+| Four planted bugs | They were ported to the new code. | They plant the same faults. |
+| Seven cases of known issues | They moved to `testing/fixed-faults`. | They are unchanged. Two were races, so one passing run of those shows little. |
+| Two cases of holds across the upgrade | They were deleted for `UpgradeStoriesTest`. | **That was looser**, since it runs format 6 on today's code, and not on 0.6.0 itself. Both are back unchanged in `testing/fixed-faults`, and each passed in a run. |
+
+The other changed tests only gained cases or followed a signature.
+
+The reference's changes were judged against the manual. None contradicts it, and the comparison is still exact. But a model that had read the ledger made each, so none is an independent check.
+
+| Change | Verdict |
+|---|---|
+| A period waits for its size only while a period that shares it runs or has holds, or some of it has rolled over. This came in two steps. | It is closer to the manual, where a period is final after its last hold unless newer holds have its credit. Nothing else can give that size back. |
+| A current period does not call its size back from the rollover balance. | It agrees with credits.md, where only a hold of an ended period calls credit back. |
+| A size that ends twice rolls over at each end. | **The manual does not decide this**, though it fits the rule that a period rolls over what it leaves. The reference follows the ledger, and the cap still holds. |
+| A subject's read also has the last period of each replaced limit. | It is stricter, and still demands every row that it did. api/http.md was changed together with it. |
