@@ -24,6 +24,7 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 - By reading, `Retry-After` takes a hold's expiry to free even the room of its reported work, so it can be early. It is always 5 for a subject's hold.
 - In seed 105097 of `21438b6c`, a restored cluster was backed up and restored again, and raised an empty period's `final` alert anew. It had the same id and figures, and another time. The nodes' zone tables differed.
 - In seed 105826 of `21438b6c`, the nodes' zone tables differed by seconds. After 60 idle hours, a limit with alerts opened an empty past period that began 1 s after the end of the one before. That one seems to have been dropped by then.
+- In seed 5210811 of `AgainstReferenceTest`, a replaced period with overage turned final sooner than in the reference, where a later raise would still repay it. ([story](reference.md#measured))
 - In seed 402 of `CallBackTest`, a split and an unsplit workspace left 120 units under different grants. ([story](exact-credit.md))
 - In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))
 - A benchmark beside 630 million keys counted answers that it did not expect, and did not say which. ([story](records-at-size.md))

@@ -22,4 +22,4 @@ In both traced stories, a grant shows as spent where the reference has it pledge
 
 Soft work is decided by each range alone, whose state is the same whether another range's hold has expired or was extended. So only a wait for all ranges could mend the other story.
 
-**Test.** `ReferenceStoriesTest.aChargeRightAfterAnOutageWaitsForExpiredHolds` and `aTakeBackRightAfterAnOutageWaitsForExpiredHolds`. For a split workspace, see `DueOrderTest.whileARangeIsAwayOnlyWhatItsStreamsMayNeedIsBusy`. Each of the two classes has one open case that is expected to fail.
+**Test.** `ReferenceStoriesTest.aChargeRightAfterAnOutageWaitsForExpiredHolds` and `aTakeBackRightAfterAnOutageWaitsForExpiredHolds`. For a split workspace, see `DueOrderTest.whileARangeIsAwayOnlyWhatItsStreamsMayNeedIsBusy`. What stays open is expected to fail in `DueOrderTest.noCallOvertakesWorkThatWasReportedOutOfHomesReach`, and in two stories of `ReferenceStoriesTest`.
