@@ -3,6 +3,7 @@ package io.tallyhall.cli.backup;
 import static io.tallyhall.cli.backup.CheckedLoad.METER;
 import static io.tallyhall.cli.backup.CheckedLoad.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
@@ -73,6 +74,30 @@ class RestorePurgesTest extends LoggedCluster {
     MemoryAccess copy = restoreAt(purgedMs + 61 * HOUR_MS);
 
     assertThat(bills(copy, copy.millis())).containsExactly(List.of(2_000L, 130L, 0L));
+  }
+
+  @Test
+  void aReturnThatIsDatedJustBeforeThePurgeLosesNoUsageUnnamed() throws IOException {
+    source.ask(PlanChange.put(Plan.of("free", put(PeriodKind.LIFETIME, 100).terms()), true, 0));
+    long purgedMs = workAndPurge(false);
+    log.add(new ChangeLine("back", put(PeriodKind.LIFETIME, 2_000), purgedMs - 300, 3, null));
+    charge(60, purgedMs + 60 * HOUR_MS);
+
+    assertThatThrownBy(() -> restoreAt(purgedMs + 61 * HOUR_MS))
+        .hasMessageContaining("nothing was changed");
+  }
+
+  @Test
+  void aGrantBeforeTheFirstBillOfANewLifeCounts() throws IOException {
+    source.ask(PlanChange.put(Plan.of("free", put(PeriodKind.LIFETIME, 100).terms()), true, 0));
+    long backMs = workAndPurge(true) + 60 * HOUR_MS;
+    work.add(new WorkLine("denied", "acme", "big", tokens(300), backMs, Op.RELEASE));
+    log.add(new ChangeLine("credit", grant("paid", 500), backMs + HOUR_MS, 0, null));
+    charge(60, backMs + 2 * HOUR_MS);
+
+    MemoryAccess copy = restoreAt(backMs + 3 * HOUR_MS);
+
+    assertThat(bills(copy, copy.millis())).containsExactly(List.of(600L, 60L, 0L));
   }
 
   @Test

@@ -114,11 +114,9 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
   }
 
   private void noteJoin(LimitSet before, Limit old, Limit put, Period current) {
-    boolean hasOwnCounters =
-        !put.spec().isPooled()
-            && put.id() < before.limits().size()
-            && (current.isEndless() || before.limit(put.id()).liveUntilMs() >= current.startMs());
-    if (hasOwnCounters && ledger.usesFormat7() && account.hasPeriod(old.id(), ledger.timeMs())) {
+    if (before.hasCountersOf(put, current)
+        && ledger.usesFormat7()
+        && account.hasPeriod(old.id(), ledger.timeMs())) {
       account
           .limitSet()
           .joining(before, counterOf(put), counterOf(old), ledger.timeMs())

@@ -84,7 +84,8 @@ final class ChangeReplay {
     LimitSet before = history.latest();
     if (!change.defined()) {
       history.make(change, mayStandForAReplacement(line, idle) || doubts.isAbout(line.name()));
-      history.continueCounters(line.name(), budgets.events().predecessorOf(line), change.atMs());
+      history.continueCounters(
+          before, line.name(), budgets.events().predecessorOf(line), change.atMs());
     } else if (!line.isGrant()) {
 
       history.noteImaged(change, true);

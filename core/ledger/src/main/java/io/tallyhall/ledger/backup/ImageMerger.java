@@ -18,6 +18,7 @@ import io.tallyhall.ledger.budget.AbsorbedHolders;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.WholeAccount;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the images of a backup, which must be added in order of position. */
@@ -399,7 +401,19 @@ public final class ImageMerger {
   /** With the lines of its present life. */
   private WorkspaceMerger begin(String name, LimitSet imaged, long imageMs) {
     List<LoggedChange> log = changes.getOrDefault(name, List.of());
-    PurgedLife purged = PurgedLife.of(imaged, imageMs, log, input.work().billsOf(name));
+    long[] workMs =
+        Stream.concat(input.work().billsOf(name).stream(), input.work().releasesOf(name).stream())
+            .mapToLong(WorkLine::timeMs)
+            .toArray();
+    PurgedLife purged = PurgedLife.of(imaged, imageMs, log, workMs);
+    if (purged.isInDoubt()) {
+      report.undetermined.add(
+          new MergeReport.Undetermined(
+              name,
+              "every limit",
+              new Period(imageMs, Doubts.FROM_THEN_ON),
+              "a version that tells whether its purge had ended before it was put again"));
+    }
     if (purged.hasTheImage()) {
       begunAgain.add(name);
     }
