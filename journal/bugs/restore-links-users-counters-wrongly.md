@@ -6,6 +6,6 @@
 
 **Cause.** A limit that went in an earlier period hands no counters on. The restore works those links out beside the ledger, and its copy lacked that rule.
 
-**Fix.** `LimitHistory.continueCounters` has the rule too. It is still a copy.
+**Fix.** `LimitHistory.continueCounters` has the rule too. It is still a copy, and that showed again within the hour. A fix in the ledger began to note where two counters were joined, and the restore did not, so 200 used and 100 of overage came back as 240 and 60. It now notes that too.
 
-**Test.** `testing/fixed-faults/restore-links-users-counters-wrongly.py`.
+**Tests.** `restore-links-users-counters-wrongly` and `restore-repays-idle-subjects-counters-together`, in `testing/fixed-faults`.

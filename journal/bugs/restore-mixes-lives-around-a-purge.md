@@ -10,10 +10,16 @@
 
 **Fix.** `PurgedLife` decides once for each workspace where its present life begins. Earlier lines of every kind are left out before anything else reads them, and so are the images if they are from before. It replaces a rule that knew only the lines of single limits.
 
-A PUT during a purge ends it, and the usage must then stay. So a new life needs two signs: the first call comes after the purge can have ended, and its version begins again, or it is work that only the default plan can have admitted.
+A PUT during a purge calls it off, and the usage must then stay. So `Purge` takes it to have ended only if no call came sooner than that is possible, and there is a clear sign. The signs are a version that begins again, work that only the default plan can have admitted, and a first PUT well after an end that the backup gives. If there is no sign either way, the restore names the workspace.
 
-**Wrong guesses.** We first meant to go by the time alone, but an outage delays a purge's stages. We also took a lost home's time for that of its holders' images, which would have thrown away a present life's usage.
+**The first fix failed.** A second model broke it in three ways on real processes:
 
-**What is left.** If the first PUT is of a new name and the purge's end is not in the backup, the restore takes the purge to have been ended. If a whole life lay after the backup, a later export does not know that it lacks that life's periods.
+- It ordered a purge and the next PUT by their times alone. With one clock 300 ms behind, it threw away the usage of a customer who had never been purged, which was worse than the bug.
+- It cut the log at the first bill or PUT, and so dropped credit that was bought before that.
+- It judged only the first PUT, whose version says nothing if its name is new.
 
-**Tests.** `RestorePurgesTest`. The crash has only its case, `testing/fixed-faults/restore-crashes-on-stream-of-purged-customer.py`, since it needs a key that has expired and is still in a file.
+**Wrong guesses.** We first meant to go by the time alone, but an outage delays a purge's stages. We also took a lost home's time for that of its holders' images.
+
+**What is left.** If the PUT that called a purge off is missing from the log, and no work followed for a day, the customer looks like a new one on the default plan. If a whole life lay after the backup, a later export does not know that it lacks that life's periods.
+
+**Tests.** `RestorePurgesTest`, and four cases in `testing/fixed-faults` whose names end in `customer`.

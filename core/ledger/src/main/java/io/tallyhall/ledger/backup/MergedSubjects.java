@@ -82,7 +82,9 @@ final class MergedSubjects {
   /** Returns the row's item if it may be loaded at once, ahead of its account. */
   @Nullable RestoreItem add(SubjectRow imaged, boolean sharesItsHash, long imageTimeMs) {
     SubjectRow row = imaged.ranked(0);
-    if (row.forgetHolds() || sharesItsHash || logged.contains(row.position())) {
+    if (row.forgetHolds(budgets.imagedLimits())
+        || sharesItsHash
+        || logged.contains(row.position())) {
       rows.put(row.position(), row);
       return null;
     }

@@ -104,10 +104,13 @@ public final class SubjectRow {
   }
 
   /** For a restore, which counts again the holds that it keeps. Returns whether it had any. */
-  public boolean forgetHolds() {
-    boolean had = false;
+  public boolean forgetHolds(LimitSet imaged) {
+    boolean had = counters.stream().anyMatch(counter -> counter.holds > 0);
+    if (had && isReadableBy(imaged)) {
+      // The sizes that it has missed must not repay overage with the room of those holds.
+      repay(imaged, Undecided.NOTHING);
+    }
     for (Counter counter : counters) {
-      had |= counter.holds > 0;
       counter.holds = 0;
       counter.held = 0;
     }
