@@ -229,6 +229,25 @@ class DueOrderTest {
     assertThat(rig.charge(rig.keyIn(0), 1).status()).isEqualTo(Status.ALLOWED);
   }
 
+  @Test
+  void aNewLeaderTellsHomeOfAnOverrunThatItMissed() {
+    begin("plain", 4);
+    String key = rig.keyIn(1);
+    stream(key, 10, 0, START_MS + MINUTE_MS);
+    rig.ranges.getLast().frozen = true;
+    rig.delivers = _ -> false;
+    decided(rig, Decide.report(SHOP, key, tokens(800), 1));
+    rig.ranges.get(1).changeLeader(true);
+    rig.passWithoutRest(50);
+    rig.delivers = _ -> true;
+    rig.passWithoutRest(8_000);
+
+    RangeMachine home = (RangeMachine) rig.ranges.getFirst().machine;
+    assertThat(home.ledger().accounts().sharingHash(Position.home(SHOP)))
+        .singleElement()
+        .satisfies(account -> assertThat(account.overruns().on(0)).isGreaterThanOrEqualTo(790));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void homeHearsOfAnOverrunWhileAThirdRangeIsAway(int range) {
