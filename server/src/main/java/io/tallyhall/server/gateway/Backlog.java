@@ -52,6 +52,11 @@ public final class Backlog {
   private final FollowUpClock clock;
   private final Queue<FollowUp> unwritten = new LinkedBlockingQueue<>();
   private final Queue<Path> finished = new ConcurrentLinkedQueue<>();
+
+  /** Each drops the earlier copy of a call that has made way, and is among the unwritten. */
+  private final Queue<Runnable> onceWritten = new ConcurrentLinkedQueue<>();
+
+  private volatile boolean needsWay;
   private volatile long storedBytes;
   private volatile CompletableFuture<Void> nextFlush = new CompletableFuture<>();
   private long nextWarningNanos = System.nanoTime();
@@ -106,6 +111,14 @@ public final class Backlog {
     return unwritten.add(followUp);
   }
 
+  /** Takes a call back out of memory if others wait on disk, and that has room for it. */
+  boolean makeWay(FollowUp followUp, Runnable dropFromFile) {
+    return needsWay
+        && unwritten.size() < mostOpen
+        && unwritten.add(followUp)
+        && onceWritten.add(dropFromFile);
+  }
+
   /** For one that takes memory already. */
   void storeAtStop(FollowUp followUp) {
     unwritten.add(followUp);
@@ -138,6 +151,7 @@ public final class Backlog {
     int due = finished.size();
     write();
     flushed.complete(null);
+    needsWay = files.hasUnread() && files.hasRoom();
     for (int i = 0; i < due; i++) {
       delete(finished.remove());
     }
@@ -154,11 +168,15 @@ public final class Backlog {
   }
 
   private void write() {
+    int moved = onceWritten.size();
     try {
       while (!unwritten.isEmpty()) {
         List<FollowUp> batch = unwritten.stream().limit(MOST_PER_FILE).toList();
         files.write(batch);
         batch.forEach(_ -> unwritten.remove());
+      }
+      for (; moved > 0; moved--) {
+        onceWritten.remove().run();
       }
       if (!isClosed) {
         copies.write(MOST_PER_FILE);

@@ -84,11 +84,15 @@ final class FollowUpFiles {
     return file;
   }
 
+  boolean hasRoom() {
+    return bytes < MOST_BYTES && freeDiskBytes.getAsLong() >= bytesToLeaveFree();
+  }
+
   private Path write(List<FollowUp> batch, String name) throws IOException {
     if (bytes >= MOST_BYTES) {
       throw new IOException(folder + " has reached its bound of 1 GiB");
     }
-    if (freeDiskBytes.getAsLong() < bytesToLeaveFree()) {
+    if (!hasRoom()) {
       throw new IOException(folder + " may take no more of a disk that is nearly full");
     }
     return CheckedFiles.write(folder, name, new ByteWriter().list(batch, FollowUp::write));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class FollowUps {
   static final long PAUSE_MS = 1_000;
 
-  /** A record that has waited longer says how old it is, since its key may be forgotten. */
+  /** A call then says how old it is, and makes way for those that wait on disk. */
   static final long PATIENCE_MS = 3_600_000;
 
   /** Half of the time that the cluster has to answer. */
@@ -127,6 +127,10 @@ final class FollowUps {
       }
       if (cluster.monotonicMs() > task.oldAtMs) {
         task.followUp = task.followUp.resumedAt(backlog.nowMs());
+        if (backlog.makeWay(task.followUp, task.dropFromFile)) {
+          leave(task);
+          return;
+        }
       }
       FollowUp followUp = task.followUp;
       String hash = followUp.unconfirmedToken();
@@ -159,14 +163,14 @@ final class FollowUps {
             && task.followUp.request().op() != Op.CHARGE) {
           backlog.abandon(task.followUp, "its answer is " + answer.status());
         }
-        end(task);
+        task.dropFromFile.run();
+        leave(task);
       }
     }
 
-    private void end(Task task) {
+    private void leave(Task task) {
       open.remove(task);
       backlog.open.decrement();
-      task.dropFromFile.run();
       cluster.after(0, this::sendNext);
     }
 

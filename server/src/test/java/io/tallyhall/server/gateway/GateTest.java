@@ -17,11 +17,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GateTest {
@@ -236,6 +239,25 @@ class GateTest {
 
   private void assertOnlyTheNoteOfTheTimeIsLeft() {
     assertThat(data.resolve(Backlog.FOLDER)).isDirectoryNotContaining(it -> !it.endsWith("time"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hourOldCallsMakeWayForStoredOnesAndKeepTheirCopiesMeanwhile(boolean diskFills)
+      throws IOException {
+    for (int i = 0; i < 4; i++) {
+      gate.followUp(recordOf("r" + i, ONE), null);
+      backlog.flush();
+    }
+    refuseAll();
+    freeDiskBytes = diskFills ? 0 : Long.MAX_VALUE;
+    cluster.pass(FollowUps.PATIENCE_MS + FollowUps.PAUSE_MS);
+    assertThat(backlog.hasRoomInMemory()).isTrue();
+    backlog.flush();
+    killAfterAFlush();
+
+    freeDiskBytes = Long.MAX_VALUE;
+    assertThat(Set.copyOf(answerAll())).hasSize(4);
   }
 
   private void refuseAll() {
