@@ -6,13 +6,13 @@
 
 **Cause.** The hour was there so that one stalled workspace could not keep a node's memory for follow-ups for good.
 
-**Fix.** Only the cluster's answer ends a call. After an hour, a record says how old it is.
+**Fix.** Only the cluster's answer ends a call. After an hour, a record says how old it is. If other calls wait on disk then, and the disk has room, it goes to the back of their line. Its old copy is dropped only once the new one is written.
 
-**A fix that failed.** At first an hour-old call moved to the back of the line on disk. A model found that a full disk then lost its old file without getting the new one, so a kill lost 3,328 of 20,000. Keeping the old file until the new one is written could jam the folder at its bound. The move made room for only one memory's worth an hour, so it was dropped.
+**Two fixes that failed.** At first every hour-old call moved, whether or not the disk had room. A model found that a full disk then lost its old file without getting the new one, so a kill lost 3,328 of 20,000. Then no call moved at all. Another model found that a lost range's records now kept a healthy workspace's on disk until they were too old to bill.
 
-**Cost.** While one stalled workspace's calls fill that memory, other undecided calls wait on disk until its range is back.
+**Cost.** While one stalled workspace's calls fill that memory, other undecided calls wait on disk. Only one memory's worth makes way each hour, and none while the disk is full.
 
-**Tests.** `GateTest.aWorkspacesFollowUpsTakeTurnsInAWindowUntilTheyAreDecided`, which used to assert the loss, and `anHourOldRecordSaysHowOldItIsAndKeepsItsCopy`.
+**Tests.** `GateTest.aWorkspacesFollowUpsTakeTurnsInAWindowUntilTheyAreDecided`, which used to assert the loss, `anHourOldRecordSaysHowOldItIsAndKeepsItsCopy`, and `hourOldCallsMakeWayForStoredOnesAndKeepTheirCopiesMeanwhile`.
 
 ## What is left
 

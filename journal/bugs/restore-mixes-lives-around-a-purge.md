@@ -18,8 +18,10 @@ A PUT during a purge calls it off, and the usage must then stay. So `Purge` take
 - It cut the log at the first bill or PUT, and so dropped credit that was bought before that.
 - It judged only the first PUT, whose version says nothing if its name is new.
 
+A third model broke the second fix twice. A deletion that was sent again late in the purge passed for a line of the new life, and a second purge was judged by the versions of the first life. Each purge is now judged by the lines of its own life alone.
+
 **Wrong guesses.** We first meant to go by the time alone, but an outage delays a purge's stages. We also took a lost home's time for that of its holders' images.
 
 **What is left.** If the PUT that called a purge off is missing from the log, and no work followed for a day, the customer looks like a new one on the default plan. If a whole life lay after the backup, a later export does not know that it lacks that life's periods.
 
-**Tests.** `RestorePurgesTest`, and four cases in `testing/fixed-faults` whose names end in `customer`.
+**Tests.** `RestorePurgesTest`, and the six cases about a purge in `testing/fixed-faults`.

@@ -6,6 +6,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -19,6 +20,9 @@ class ProtocolVersionTest {
   /** What follows the version in a node's hello: a cluster that is not 0. */
   private static final String CLUSTER = "01(?!0{16})\\p{XDigit}{16}0[01]";
 
+  private static final String EPOCH_AND_NAME =
+      "0005" + HexFormat.of().formatHex("node1".getBytes(StandardCharsets.UTF_8));
+
   /** The client of 0.1.0 then fails with "it speaks protocol version 2, and this client 1". */
   @Test
   void versionOneIsToldTheNodesVersionAndClosed(ProcessCluster cluster) throws IOException {
@@ -31,7 +35,7 @@ class ProtocolVersionTest {
   @Test
   void aLaterVersionIsServedInTheNodes(ProcessCluster cluster) throws IOException {
     try (Socket socket = connect(cluster)) {
-      assertThat(exchange(socket, hello(99))).matches(hello(4) + CLUSTER);
+      assertThat(exchange(socket, hello(99))).matches(hello(4) + CLUSTER + EPOCH_AND_NAME);
       assertThat(exchange(socket, LOOK_UP)).isNotEmpty();
     }
   }

@@ -68,7 +68,9 @@ record Purge(
       purges.add(new Purge(imageMs, endsFromMs, isLastStage, puts, undated));
     }
     for (WorkspaceLine line : LoggedChange.only(WorkspaceLine.class, later).toList()) {
-      boolean isNew = line.version() > imaged.settings().version() || !purges.isEmpty();
+      boolean isNew =
+          line.sentAtMs() + SHORTEST_MS - SLACK_MS > imageMs
+              && (line.version() > imaged.settings().version() || !purges.isEmpty());
       if (isNew && line.request().action().equals(new WorkspaceChange.Delete(true))) {
         List<Put> puts = putsAround(line.sentAtMs(), line.version(), imaged, later);
         purges.add(new Purge(line.sentAtMs(), line.sentAtMs() + SHORTEST_MS, false, puts, undated));
@@ -113,7 +115,7 @@ record Purge(
 
   Outcome outcome(long[] workMs) {
     long firstWorkMs = firstOf(LongStream.of(workMs));
-    long firstMs = Math.min(firstWorkMs, firstOf(puts.stream().mapToLong(Put::sentAtMs)));
+    long firstMs = firstCallMs(workMs);
     if (firstMs == Answer.NEVER || firstMs < endsFromMs - SLACK_MS) {
       return Outcome.NOT_ENDED;
     } else if (puts.stream().anyMatch(put -> put.sentAtMs >= firstMs && put.beginsAgain())) {
@@ -128,6 +130,11 @@ record Purge(
     boolean wasNeverCalledOff =
         !hasUndatedPuts && puts.stream().allMatch(put -> put.sentAtMs - SLACK_MS > endsFromMs);
     return isEndKnown && wasNeverCalledOff ? Outcome.ENDED : Outcome.UNKNOWN;
+  }
+
+  long firstCallMs(long[] workMs) {
+    return firstOf(
+        LongStream.concat(LongStream.of(workMs), puts.stream().mapToLong(Put::sentAtMs)));
   }
 
   /** Of those that surely came after its beginning. */

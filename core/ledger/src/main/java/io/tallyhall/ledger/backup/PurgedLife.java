@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.List;
@@ -22,16 +23,32 @@ record PurgedLife(long endedByMs, boolean hasTheImage, boolean isInDoubt) {
     long createdMs =
         imaged.remembered().stream().mapToLong(Limit::createdAtMs).reduce(imageMs, Math::min);
     // Only a purge can have left it with no limit for so long after a line.
-    var life = new PurgedLife(createdMs - Purge.SHORTEST_MS - Purge.SLACK_MS, false, false);
+    long endedByMs = createdMs - Purge.SHORTEST_MS - Purge.SLACK_MS;
+    boolean isInDoubt = false;
     for (Purge purge : Purge.allOf(imaged, imageMs, log)) {
-      life =
-          switch (purge.outcome(workMs)) {
-            case ENDED -> new PurgedLife(purge.endsFromMs() - Purge.SLACK_MS, true, false);
-            case UNKNOWN -> new PurgedLife(life.endedByMs, life.hasTheImage, true);
-            case NOT_ENDED -> life;
-          };
+      Purge.Outcome outcome = purge.outcome(workMs);
+      if (outcome == Purge.Outcome.ENDED) {
+        return endedBy(purge, log, workMs);
+      }
+      isInDoubt |= outcome == Purge.Outcome.UNKNOWN;
     }
-    return life;
+    return new PurgedLife(endedByMs, false, isInDoubt);
+  }
+
+  /** Or by a later purge, which is judged by the new life's lines alone. */
+  private static PurgedLife endedBy(Purge purge, List<LoggedChange> log, long[] workMs) {
+    long firstCallMs = purge.firstCallMs(workMs);
+    // A deletion may be sent again for as long as the purge runs.
+    long endedByMs =
+        LoggedChange.only(WorkspaceLine.class, log)
+            .filter(line -> line.request().action() instanceof WorkspaceChange.Delete)
+            .mapToLong(line -> line.timeMs() + 1)
+            .filter(timeMs -> timeMs <= firstCallMs)
+            .reduce(purge.endsFromMs() - Purge.SLACK_MS, Math::max);
+    var ended = new PurgedLife(endedByMs, true, false);
+    List<LoggedChange> rest = log.stream().filter(line -> !ended.has(line)).toList();
+    PurgedLife later = of(LimitSet.EMPTY, endedByMs, rest, workMs);
+    return later.hasTheImage ? later : new PurgedLife(endedByMs, true, later.isInDoubt);
   }
 
   boolean has(LoggedChange change) {
