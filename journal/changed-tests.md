@@ -719,3 +719,7 @@ The reference's changes were judged against the manual. None contradicts it, and
 | A current period does not call its size back from the rollover balance. | It agrees with credits.md, where only a hold of an ended period calls credit back. |
 | A size that ends twice rolls over at each end. | **The manual does not decide this**, though it fits the rule that a period rolls over what it leaves. The reference follows the ledger, and the cap still holds. |
 | A subject's read also has the last period of each replaced limit. | It is stricter, and still demands every row that it did. api/http.md was changed together with it. |
+
+## The last commits of 0.7.0
+
+`ProtocolVersionTest` now expects the node's name at the end of a hello of version 4. Another model found it as strict, by reading. `restore-repays-subject-with-room-of-open-hold` was split into the story that is fixed and the one that is open, and no other model has checked that.

@@ -74,3 +74,14 @@ The method is the same, and all twelve audits were clean. The new build passed a
 | `grow`: the longest wait, in ms | 1,458 (1,409 to 1,532) | 905 (877 to 2,884) |
 | `hot`: CPU for a decision, in microseconds | 157 (149 to 166) | 164 (151 to 185) |
 | `hot`: the hot workspaces' p99, in ms | 8.7 (8.7 to 10.4) | 8.6 (8.3 to 10.0) |
+
+## A hundred nodes at `b62894d5`
+
+The method is the same, with `--nodes 100 --scale 0.05 --library-resends --jvm-option=-Xmx512m`. The workload was `hot-split` for 35 s with shorter holds, and the hot workspace's leader was killed and restarted after the split.
+All six audits were clean, and no call stayed undecided. The nodes alone took 25 of the 32 cores, so the waits are those of cold JVMs that are short of CPU.
+
+| Figure | 0.6.0 | `b62894d5` |
+|---|--:|--:|
+| The hot workspace's p99, in ms | 1,221 (750 to 1,262) | 958 (836 to 1,155) |
+| The neighbours' p99, in ms | 313 (291 to 492) | 465 (424 to 893) |
+| The hot workspace's longest wait after the restart, in ms | 901 (872 to 1,049) | 1,532 (1,425 to 4,817) |

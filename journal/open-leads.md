@@ -20,6 +20,8 @@ The bugs that are certain are in the README's [known issues](../README.md#known-
 
 ### Bills
 
+- Three conversions of amounts near 2^53 from 0.6.0 showed odd figures, which nobody traced.
+- By reading, hour-old gateway calls that make way can fill the queue to the disk, so that new calls are given up until the next write.
 - Just after a purge, a returning workspace's old grant key replayed `granted` and gave nothing. That was one run, with leaping clocks.
 - By reading, `Retry-After` takes a hold's expiry to free even the room of its reported work, so it can be early. It is always 5 for a subject's hold.
 - In seed 105097 of `21438b6c`, a restored cluster was backed up and restored again, and raised an empty period's `final` alert anew. It had the same id and figures, and another time. The nodes' zone tables differed.
@@ -72,6 +74,8 @@ A seed repeats its run only on the build that found it. The first four ran with 
 - Reads of past usage delayed other workspaces by 2.1 s on a crowded machine. ([story](bugs/past-usage-reads-freeze-node.md))
 - With one node of 0.6.0 and a cut between the two new ones, `status` once said `partly_unavailable`. No calls were tried.
 - On three saturated cores with lanes, a node once stayed unready for 72 s after a restart, while `status` twice said `healthy`.
+- While a range was away, a commit once got `busy` behind its own overrun, and a topped-up soft limit once stopped deciding after an overrun of 1.
+- Beside a split workspace with 2,500 limits with rollover, another tenant waited up to 2.5 s on one crowded core.
 - A drain was once refused just after a restart and a pause.
 - A frozen node left up to 11 calls unanswered. ([story](frozen-nodes.md))
 - One stalled workspace's gateway records may fill a node's memory for them, and delay those of others.
@@ -103,6 +107,5 @@ Each may have a fix that nobody has tried. The [other warnings](weaker-promises.
 - After a `vouch` for a range, simulated callers resend its `too_old` keys with a later date. So only `OldFolderTest` checks where the span of refused keys ends.
 - `RestoredCustomersTest` skips the `limit` of closed, empty rows, and the periods between a denied first call and the first work. Nine of 5,000 fresh workspaces fail it. ([story](restore-replay.md#measured))
 - A restore's use of `PartyRefunds` has no test of its own.
-- Two runs of 67 nodes with relays gave no verdict on this release, since four cores were too few. The audit of a `retry-storm` run on those cores was incomplete too.
 - No test upgrades a running cluster from 0.5.0.
 - The escrow model knows no reports, and no model has a crash with five voters or during a swap.

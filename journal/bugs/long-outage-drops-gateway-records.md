@@ -16,6 +16,8 @@
 
 ## What is left
 
+A third model showed that the hourly move only narrows that loss. Behind 120,000 records for a lost range, a healthy workspace's 100 were given up after 32 hours. Stored files are read in order, so a fix needs a line on disk for each range or workspace, and that was not built. The case is `testing/known-issues/cases/records-wait-behind-lost-ranges-backlog.py`.
+
 A node took 100 records in an outage, was stopped, and started 30 hours later. All got `too_old`. After 3 hours, all were billed.
 
 **No fix is possible.** Take a second history, in which the stopped node's folder was copied. The node then ran and billed the records, and 30 hours later the copy was put back.

@@ -18,10 +18,11 @@ A PUT during a purge calls it off, and the usage must then stay. So `Purge` take
 - It cut the log at the first bill or PUT, and so dropped credit that was bought before that.
 - It judged only the first PUT, whose version says nothing if its name is new.
 
-A third model broke the second fix twice. A deletion that was sent again late in the purge passed for a line of the new life, and a second purge was judged by the versions of the first life. Each purge is now judged by the lines of its own life alone.
+A third model broke the second fix three times. A deletion that was sent again late in the purge passed for a line of the new life. A second purge was judged by the versions of the first life. A logged release outranked a version that showed the purge to be called off. Each purge is now judged by its own life's lines, and by versions before anything else.
 
 **Wrong guesses.** We first meant to go by the time alone, but an outage delays a purge's stages. We also took a lost home's time for that of its holders' images.
 
-**What is left.** If the PUT that called a purge off is missing from the log, and no work followed for a day, the customer looks like a new one on the default plan. If a whole life lay after the backup, a later export does not know that it lacks that life's periods.
+**What is left.** A limit that came from a plan has no line, so its version before the purge is not always known. A return by a PUT of that limit then has no clear sign, and the restore can refuse the logs. `testing/known-issues/cases/restore-refuses-return-after-two-purges.py` shows that. A real fix would replay the first life before it judges the purge.
+If the PUT that called a purge off is missing from the log, and no work followed for a day, the customer looks like a new one on the default plan. If a whole life lay after the backup, a later export does not know that it lacks that life's periods.
 
-**Tests.** `RestorePurgesTest`, and the six cases about a purge in `testing/fixed-faults`.
+**Tests.** `RestorePurgesTest`, and the seven cases about a purge in `testing/fixed-faults`.

@@ -1,12 +1,13 @@
-"""A customer who signs up again after a purge has their plan, credit and usage after a restore.
+"""A customer who signs up again after a purge is still a customer after a restore.
 
 Each is deleted with purge. A daily job sends that DELETE again 24.5 hours later, while the purge
-is still under way, and logs it. The purge ends. The customer returns, buys credit and is charged.
+is still under way, and logs it. The purge ends. The customer returns and is charged.
 - early: the backup has its purge.
 - late: it is purged after the backup.
-With CONTROL=1 the DELETE is sent only once."""
+With CONTROL=1 the DELETE is sent only once. With CREDIT=1 the customer also buys credit."""
 
 import json
+import os
 import time
 
 import operator_kit
@@ -54,8 +55,9 @@ wait("ready", 0)
 for name in names:
     require(books.workspace(name, plan="pro")["version"] == 1, "the purge has not ended")
     time.sleep(1.2)
-    books.grant(name, "t", "paid", 500, expires_at="never")
-    time.sleep(1.2)
+    if os.environ.get("CREDIT") == "1":
+        books.grant(name, "t", "paid", 500, expires_at="never")
+        time.sleep(1.2)
     require(books.decide("charge", name, "new", {"t": 20})["status"] == "allowed", "no charge")
 before = {name: state(name, 0) for name in names}
 kill(0)

@@ -120,12 +120,12 @@ record Purge(
       return Outcome.NOT_ENDED;
     } else if (puts.stream().anyMatch(put -> put.sentAtMs >= firstMs && put.beginsAgain())) {
       return Outcome.ENDED;
+    } else if (puts.stream().anyMatch(Put::goesOn)) {
+      return Outcome.NOT_ENDED;
     }
     // Work with no PUT before it had the default plan, which a deleted workspace does not get.
     if (!hasUndatedPuts && puts.stream().allMatch(put -> put.sentAtMs - SLACK_MS > firstWorkMs)) {
       return Outcome.ENDED;
-    } else if (puts.stream().anyMatch(Put::goesOn)) {
-      return Outcome.NOT_ENDED;
     }
     boolean wasNeverCalledOff =
         !hasUndatedPuts && puts.stream().allMatch(put -> put.sentAtMs - SLACK_MS > endsFromMs);
