@@ -85,3 +85,19 @@ All six audits were clean, and no call stayed undecided. The nodes alone took 25
 | The hot workspace's p99, in ms | 1,221 (750 to 1,262) | 958 (836 to 1,155) |
 | The neighbours' p99, in ms | 313 (291 to 492) | 465 (424 to 893) |
 | The hot workspace's longest wait after the restart, in ms | 901 (872 to 1,049) | 1,532 (1,425 to 4,817) |
+
+## At `b62894d5`
+
+The method is the same, with `hot-split` at its full length, `retry-storm` for 35 s and `last-drop` for 25 s. All 18 audits were clean, and no call stayed undecided.
+The later commits of 0.7.0 change the restore, the gateways' stored calls and what a new leader tells home. They were not timed.
+
+| Figure | 0.6.0 | `b62894d5` |
+|---|--:|--:|
+| `hot-split`: CPU for a decision, in microseconds | 117.0 (108.6 to 119.6) | 115.5 (111.6 to 121.0) |
+| `hot-split`: the hot workspace's p99, in ms | 22.4 (11.4 to 78.3) | 11.8 (11.2 to 18.4) |
+| `retry-storm`: CPU for a decision, in microseconds | 87.8 (87.0 to 89.3) | 90.1 (84.9 to 98.6) |
+| `retry-storm`: the neighbours' p99, in ms | 11.6 (9.1 to 19.8) | 17.4 (11.5 to 17.7) |
+| `last-drop`: CPU for a decision, in microseconds | 135.0 (122.2 to 136.3) | 143.1 (134.9 to 143.5) |
+| `last-drop`: the hot workspace's p99, in ms | 50.9 (28.0 to 144.4) | 43.5 (36.1 to 63.5) |
+
+The host was much busier for 0.6.0 this time, so the lower waits are no gain. `last-drop` took 5 to 6% more CPU whichever build met the busier host, so that cost is probably real.
