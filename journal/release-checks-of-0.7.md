@@ -9,8 +9,9 @@ The quick ones were all caught at `b62894d5`. The other 74 ran at `b34ffc59`, wi
 
 ## Fault scripts
 
-They ran from `b62894d5` to `e0b7797b`, beside the full test suite, at a load of up to 270 on 32 cores. That was a mistake. Of the first 200 or so, 17 failed their set-up or a bound on time, and four showed known issues.
-Those 17 ran once more at a load of about 100, and most then passed. `missed-merge-and-split-beside-dead-node` and `partial-tls-records-fill-heap` failed their set-up in both runs. The rest of the scripts had not ended when this page was written.
+They ran from `b62894d5` to `e0b7797b`, beside the full test suite, at a load of up to 270 on 32 cores. That was a mistake. Of the 327 that had ended, 306 passed, four showed known issues, and 17 failed their set-up or a bound on time.
+Those 17 ran again at a load of about 100, and 13 passed. `missed-merge-and-split-beside-dead-node` and `partial-tls-records-fill-heap` got through their set-up only at a third try, and then passed.
+**`rebuild-is-slow-by-range` and `many-ranges-slow-return` missed their bounds on time in both runs.** They need a quiet machine to tell whether that is a regression. The six [older scripts](older-fault-scripts.md) that have no trigger or no verdict were left out.
 
 ## What the crowded run of the suite showed
 
