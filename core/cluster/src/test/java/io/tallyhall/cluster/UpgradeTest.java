@@ -18,11 +18,11 @@ class UpgradeTest {
 
   @Test
   void aNewClusterUsesTheNewestFormat() {
-    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == 7);
+    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == 8);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 6})
+  @ValueSource(ints = {5, 6, 7})
   void aClusterKeepsAnEarlierFormatUntilItsLastNodeIsUpgraded(int earlier) {
     TestCluster old = new TestCluster(1).plan(3);
     old.nodes.forEach(node -> node.format = earlier);

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A ledger at one instant, for checkpoints and snapshots. Any one thread may encode it, once. */
 public final class LedgerImage {
+  /** Of a ledger that {@link Ledger#usesFormat8}. */
+  private static final int FORMAT = 6;
+
   /** Of a ledger that {@link Ledger#usesFormat7}. */
-  private static final int FORMAT = 5;
+  private static final int FORMAT_WITH_WALLETS = 5;
 
   /** Of a ledger that {@link Ledger#usesFormat6}. */
   private static final int FORMAT_WITH_GENERATION = 4;
@@ -60,13 +63,9 @@ public final class LedgerImage {
   private final List<Consumer<Writer>> parts;
 
   LedgerImage(Ledger ledger) {
+    head.u8(formatOf(ledger)).varint(ledger.timeMs());
     if (ledger.usesFormat6()) {
-      head.u8(ledger.usesFormat7() ? FORMAT : FORMAT_WITH_GENERATION)
-          .varint(ledger.timeMs())
-          .varint(ledger.generation());
-    } else {
-      head.u8(ledger.isUpgraded() ? FORMAT_WITH_DEBTS : FORMAT_WITHOUT_DEBTS)
-          .varint(ledger.timeMs());
+      head.varint(ledger.generation());
     }
     boolean isMarked = ledger.lossMark().isSet();
     if (isMarked || !ledger.restoreState().equals(RestoreState.NONE)) {
@@ -77,6 +76,17 @@ public final class LedgerImage {
       ledger.lossMark().write(head);
     }
     parts = ledger.parts().stream().<Consumer<Writer>>map(LedgerPart::freeze).toList();
+  }
+
+  private static int formatOf(Ledger ledger) {
+    if (ledger.usesFormat8()) {
+      return FORMAT;
+    } else if (ledger.usesFormat7()) {
+      return FORMAT_WITH_WALLETS;
+    } else if (ledger.usesFormat6()) {
+      return FORMAT_WITH_GENERATION;
+    }
+    return ledger.isUpgraded() ? FORMAT_WITH_DEBTS : FORMAT_WITHOUT_DEBTS;
   }
 
   /** Equal ledgers give equal bytes. */
@@ -110,8 +120,11 @@ public final class LedgerImage {
     ledger.advanceTo(head.varint());
     ledger.extend(
         upper, format >= FORMAT_WITH_DEBTS, format >= FORMAT_WITH_GENERATION ? head.varint() : 0);
-    if (format == FORMAT) {
+    if (format >= FORMAT_WITH_WALLETS) {
       ledger.enterFormat7();
+    }
+    if (format == FORMAT) {
+      ledger.enterFormat8();
     }
     if (head.remaining() > 0) {
       ledger.setRestoreState(ledger.restoreState().joined(RestoreState.read(head)));

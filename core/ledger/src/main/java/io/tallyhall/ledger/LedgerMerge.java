@@ -47,7 +47,7 @@ public final class LedgerMerge {
       throw new AssertionError("a range was sealed while claims were pending");
     }
     right.advanceTo(left.timeMs());
-    right.beginEntry(left.usesFormat7() ? 7 : 6, 0);
+    right.beginEntry(left.usesFormat8() ? 8 : left.usesFormat7() ? 7 : 6, 0);
     for (Account home : homes) {
       right.apply(new Command.Adopt(home.first(), home.name(), home.limitSet()));
       Account holder = right.accounts().get(home.slot(), home.rank());

@@ -177,7 +177,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   private int rangesMade;
 
   Rig() {
-    this(7);
+    this(8);
   }
 
   Rig(int format) {
@@ -206,7 +206,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   static Rig withLimit(long size, int ways) {
-    return withLimit(size, ways, 7);
+    return withLimit(size, ways, 8);
   }
 
   static Rig withLimit(long size, int ways, int clusterFormat) {

@@ -23,8 +23,11 @@ public final class ClusterFormat {
   /** Likewise for release 0.7.0. */
   public static final int RELEASE_0_7 = 7;
 
+  /** Likewise for release 0.8.0. */
+  public static final int RELEASE_0_8 = 8;
+
   /** The newest version that this release reads. */
-  public static final int NEWEST = RELEASE_0_7;
+  public static final int NEWEST = RELEASE_0_8;
 
   /** A node of 0.5.0 starts at this version, and keeps it until it hears of a later one. */
   static final int OLDEST_FRAME = 3;

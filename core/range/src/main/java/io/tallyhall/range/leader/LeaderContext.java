@@ -42,6 +42,11 @@ public interface LeaderContext {
     return clusterFormat() >= StepBatch.FORMAT_7;
   }
 
+  /** Likewise for release 0.8.0. */
+  default boolean usesFormat8() {
+    return clusterFormat() >= StepBatch.FORMAT_8;
+  }
+
   /** It stays through a move of the whole cluster. */
   long clusterId();
 
