@@ -24,6 +24,10 @@ A claim is decided as of the holder's time, which may be well before home sees i
 So it must fit beside all the work that counted at its own time, and slots are kept for 5 s longer. The planted bug `window-judges-by-homes-time` leaves that out.
 That sum can span more than a window, so it may not deny either: a claim that is later than 7% of the window is denied only by newer work, and otherwise claims again.
 
+Seeds 1799537830 and 1799538267 of `80c6d829` showed what those 7% cost. A slot left at home, a read said that its room was back, and the next charge was denied by a holder whose time was 20 ms behind.
+Denying only by home's time would have been simpler, but a lagging holder would then always find a slot that has just left, and its excess would claim again without end.
+So the read gives way: in a split workspace each slot is shown to leave 7% of the window later, or 2 s if that is less, which is as far as two ranges' times can differ. `Retry-After` comes from the same rows.
+
 Ten slots for a second would have admitted 10/11 of the rate, and left no slack for a claim's journey. With 50 the bound is 50/51.
 
 ## Several units

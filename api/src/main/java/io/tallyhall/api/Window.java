@@ -56,6 +56,11 @@ public record Window(long leavesAtMs, long amount, @Nullable Window older) {
         : new Window(leavesAtMs, amount, older.at(timeMs));
   }
 
+  /** With each slot leaving that much later. */
+  public Window later(long byMs) {
+    return older == null ? this : new Window(leavesAtMs + byMs, amount, older.later(byMs));
+  }
+
   /** In at most that many slots. The oldest work then leaves later, and none sooner. */
   public Window within(int slots) {
     if (older == null) {

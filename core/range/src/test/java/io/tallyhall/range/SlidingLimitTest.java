@@ -188,4 +188,24 @@ class SlidingLimitTest {
     assertThat(((Answer.Allowed) rig.await(slow)).decidedAtMs())
         .isGreaterThan(first.decidedAtMs() + 1_000);
   }
+
+  /** A claim that is held back is dated like one from a range whose time lags. */
+  @ParameterizedTest
+  @CsvSource({"2, 0, DENIED", "70, 0, DENIED", "71, 10, ALLOWED"})
+  void whatAReadSaysRemainsIsNotDeniedWhereTheTimeLags(long lagMs, long remaining, Status next) {
+    start(Per.WORKSPACE, 4, 10);
+    var first = (Answer.Allowed) rig.charge(rig.keyIn(3), 10);
+    long lastMs = (first.decidedAtMs() / 20 + 1) * 20 + 999;
+    rig.pass(lastMs - rig.millis());
+    List<Rig.SentMessage> claims = new ArrayList<>();
+    rig.delivers = message -> !claims.add(message);
+    List<Answer> lagging = rig.send(Request.Decide.charge(Rig.SHOP, rig.keyIn(3), Rig.tokens(1)));
+    rig.settle();
+    rig.skipTo(lastMs + lagMs);
+    rig.delivers = _ -> true;
+
+    assertThat(usage(Per.WORKSPACE).remaining()).isEqualTo(remaining);
+    claims.forEach(rig::deliver);
+    assertThat(rig.await(lagging).status()).isEqualTo(next);
+  }
 }

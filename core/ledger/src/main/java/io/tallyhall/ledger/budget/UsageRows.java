@@ -72,7 +72,7 @@ public final class UsageRows {
         standing.overage(),
         falling(pool, standing),
         refunded,
-        sliding ? pool.pool().window().at(nowMs) : null,
+        sliding ? SlidingLimit.asRead(account, pool.pool().window(), kind.windowMs(), nowMs) : null,
         kind.isSoft());
   }
 

@@ -5,6 +5,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.ledger.budget.Evidence;
 import io.tallyhall.ledger.budget.LimitKind;
+import io.tallyhall.ledger.budget.SlidingLimit;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.budget.WalletRoute;
 import io.tallyhall.ledger.limits.Blame;
@@ -18,9 +19,6 @@ import java.util.List;
  */
 public final class ClaimJudge {
   private static final Verdict DENIED_BY_THE_FIRST = new Verdict(Verdict.Kind.DENIED, 0, List.of());
-
-  /** With the length of a slot, work denies for at most 1.1 windows. */
-  private static final int LATE_PERCENT = 7;
 
   private ClaimJudge() {}
 
@@ -152,7 +150,7 @@ public final class ClaimJudge {
   /** Work that left long before a slow claim arrived cannot deny it. It must claim again. */
   private static long roomBesideWindow(
       Allotment pool, long room, Needs needs, long windowMs, long nowMs) {
-    long atMs = Math.max(judgedAtMs(needs, nowMs), nowMs - windowMs * LATE_PERCENT / 100);
+    long atMs = Math.max(judgedAtMs(needs, nowMs), nowMs - SlidingLimit.deniesLateMs(windowMs));
     return Math.max(0, room - pool.pool().window().totalAt(atMs));
   }
 
