@@ -22,5 +22,10 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
