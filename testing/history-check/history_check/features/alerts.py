@@ -17,6 +17,8 @@ PROMISES = {
     "true_alerts": "an alert is true, signed, and has one id",
 }
 PERCENTS = [50, 90, 100, 150]
+DENIAL_STAGES = [50, 90, 99]
+"""A denial is told again once the work has reached another of these percentages."""
 SIZE = 600
 Alert = tuple[str, float, str, int | None]
 """The workspace, the start of the period, the type and any percent."""
@@ -60,6 +62,11 @@ def due(book: Book) -> set[Alert]:
     return alerts
 
 
+def _row(delivery: Attempt) -> Json:
+    row: Json = json.loads(delivery.request["body"])["data"]["usage"]
+    return row
+
+
 def _reaches(row: Json, percent: int) -> bool:
     return bool(100 * (row["used"] + row.get("overage", 0)) >= percent * row["limit"])
 
@@ -95,10 +102,14 @@ def _check_truth(book: Book, report: Report, alert: Alert, tries: list[Attempt])
     grants = book.calls("grant", workspace)
     rises = sum(seconds(it.outcome.answer["period_start"]) == start for it in grants)
     most = 1 if kind == "final" else 1 + rises
-    ids = {it.request["id"] for it in tries}
-    report.expect("true_alerts", len(ids) <= most, f"it came under {len(ids)} ids", *tries)
+    ids_by_stage: dict[int, set[str]] = defaultdict(set)
     for it in tries:
-        row = json.loads(it.request["body"])["data"]["usage"]
+        passed = sum(_reaches(_row(it), stage) for stage in DENIAL_STAGES)
+        ids_by_stage[passed if kind == "first_denial" else 0].add(it.request["id"])
+    for ids in ids_by_stage.values():
+        report.expect("true_alerts", len(ids) <= most, f"it came under {len(ids)} ids", *tries)
+    for it in tries:
+        row = _row(it)
         if kind == "first_denial":
             works = budget.periods.get(budget.period(start), ())
             true = any(not work.allowed and work.sent < it.ended for work in works)

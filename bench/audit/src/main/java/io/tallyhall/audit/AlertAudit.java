@@ -44,7 +44,10 @@ public final class AlertAudit {
           alert,
           "is the period's second");
     } else if (alert.type() == Alert.Type.THRESHOLD) {
-      require(reaches(row, alert.percent()), alert, "is below its threshold");
+      require(
+          reaches(row, alert.percent(), 0) || reaches(row, alert.percent(), row.refunded()),
+          alert,
+          "is below its threshold");
     }
     byPeriod
         .computeIfAbsent(new PeriodOf(alert.workspace(), row), _ -> new ArrayList<>())
@@ -72,13 +75,18 @@ public final class AlertAudit {
         && alertAt.stream()
             .noneMatch(
                 percent ->
-                    reaches(row, percent)
+                    reaches(row, percent, 0)
+                        && reaches(row, percent, row.refunded())
                         && of(workspace, row, Alert.Type.THRESHOLD, percent).isEmpty());
   }
 
-  private static boolean reaches(LimitUsage row, int percent) {
-    long work = row.used() + row.overage();
-    return work > 0 && work * 100 >= row.limit() * percent;
+  /**
+   * @param refundedRoom the part of the row's refunds whose work was of the same period. The row
+   *     does not say how much that is.
+   */
+  public static boolean reaches(LimitUsage row, int percent, long refundedRoom) {
+    long work = row.used() + row.overage() - refundedRoom;
+    return work > 0 && work * 100 >= (row.limit() - refundedRoom) * percent;
   }
 
   private void require(boolean condition, Alert alert, String problem) {

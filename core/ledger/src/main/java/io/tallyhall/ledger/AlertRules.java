@@ -2,7 +2,6 @@ package io.tallyhall.ledger;
 
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.LimitExtras;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
@@ -14,6 +13,7 @@ import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.CreditPools;
+import io.tallyhall.ledger.budget.Denials;
 import io.tallyhall.ledger.budget.UsageRows;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * them, and a split workspace from a census.
  */
 public final class AlertRules {
+  private final Ledger ledger;
   private final Account home;
   private final long nowMs;
   private final boolean usesFormat7;
@@ -41,6 +42,7 @@ public final class AlertRules {
 
   private AlertRules(Ledger ledger, Account home, long nowMs) {
     usesFormat7 = ledger.usesFormat7();
+    this.ledger = ledger;
     this.home = home;
     this.nowMs = nowMs;
   }
@@ -158,7 +160,10 @@ public final class AlertRules {
         && (watch.cap() != withTakenOver(watch, share.pool().cap())
             || (!account.isShared()
                 && (share.period().endMs() <= ledger.timeMs()
-                    || reached(account.limitSet().limit(limit), watch, share.work())
+                    || reached(
+                            account.limitSet().limit(limit),
+                            watch,
+                            AlertGauge.percent(ledger, account, watch, share.work()))
                         > watch.toldPercent())))) {
       review(ledger, account);
     }
@@ -166,37 +171,38 @@ public final class AlertRules {
 
   /** At the holder that has denied a key, which must be ready to be changed. */
   static void noteDenial(Ledger ledger, Account account, int limit, long timeMs) {
-    if (account.hasAlerts()
-        && account.limitSet().limit(limit).hasAlerts()
-        && account.touch(limit, timeMs).noteDenialIn(account.roomVersion())) {
+    if (!account.hasAlerts() || !account.limitSet().limit(limit).hasAlerts()) {
+      return;
+    }
+    Allotment share = account.touch(limit, timeMs);
+    boolean needsALook =
+        share.denials().version() < account.roomVersion()
+            || (ledger.usesFormat8() && isAtALaterStage(ledger, account, limit, share));
+    // No holder of several knows the stage, so a census must learn of each one.
+    if (needsALook || account.isShared()) {
+      share.note(new Denials(account.roomVersion(), ledger.usesFormat8() ? 1 : 0));
+    }
+    if (needsALook) {
       review(ledger, account);
     }
   }
 
-  /** The highest of the period's thresholds that so much work reaches, or 0. */
-  private static int reached(Limit limit, AlertWatch watch, long work) {
+  private static boolean isAtALaterStage(
+      Ledger ledger, Account account, int limit, Allotment share) {
+    AlertWatch watch = account.isShared() ? null : account.alerts().watchOf(limit, share);
+    return watch != null
+        && AlertGauge.denialStage(AlertGauge.percent(ledger, account, watch, share.work()))
+            > watch.history().denied().toldStage();
+  }
+
+  /** The highest of the period's thresholds up to that percentage, or 0. */
+  private static int reached(Limit limit, AlertWatch watch, int percent) {
     List<Integer> percentages = watch.percentagesOf(limit);
-    int percent = percentOf(watch, work);
     int reached = 0;
     for (int i = 0; i < percentages.size() && percentages.get(i) <= percent; i++) {
       reached = percentages.get(i);
     }
     return reached;
-  }
-
-  /** The watch once home has seen that much work. */
-  public static AlertWatch toldAt(long work, AlertWatch watch, Limit limit) {
-    // A threshold that has left the list stays told, since it may be put back.
-    int stillTold = Math.min(watch.toldPercent(), percentOf(watch, work));
-    return watch.withToldPercent(Math.max(stillTold, reached(limit, watch, work)));
-  }
-
-  private static int percentOf(AlertWatch watch, long ownWork) {
-    long work = withTakenOver(watch, ownWork);
-    if (watch.cap() == 0) {
-      return work == 0 ? 0 : LimitExtras.HIGHEST_PERCENT;
-    }
-    return (int) Math.min(work * 100 / watch.cap(), LimitExtras.HIGHEST_PERCENT);
   }
 
   private static long withTakenOver(AlertWatch watch, long own) {
@@ -281,16 +287,12 @@ public final class AlertRules {
     if (row == null) {
       return count.closed() ? null : before;
     }
+    int percent = AlertGauge.percent(ledger, home, before, row.used() + row.overage());
     AlertWatch watch =
         before.history().handedOn() && !limit.live()
             ? before
-            : tellThresholds(before, limit, row, version);
-    if (count.sum().deniedIn() >= watch.denialsFrom()) {
-      // An older limit's denials may have been numbered with its thresholds.
-      long earlier = limit.isOfFormat7() ? 0 : watch.rearmings();
-      raise(Alert.Type.FIRST_DENIAL, 0, earlier + watch.history().denialRearmings(), limit, row);
-      watch = watch.afterDenialIn(count.sum().deniedIn(), usesFormat7);
-    }
+            : tellThresholds(before, limit, row, percent, version);
+    watch = tellDenial(watch, limit, row, percent, count.sum().denials());
     if (!row.closed() || (row.remaining() > 0 && hasCreditToHandOn(limit, count.budget()))) {
       return watch;
     }
@@ -298,12 +300,30 @@ public final class AlertRules {
     return null;
   }
 
-  private AlertWatch tellThresholds(AlertWatch watch, Limit limit, LimitUsage row, long version) {
-    long work = row.used() + row.overage();
-    int reached = reached(limit, watch, work);
-    for (int percent : watch.percentagesOf(limit)) {
-      if (watch.toldPercent() < percent && percent <= reached) {
-        raise(Alert.Type.THRESHOLD, percent, watch.rearmings(), limit, row);
+  private AlertWatch tellDenial(
+      AlertWatch watch, Limit limit, LimitUsage row, int percent, Denials denials) {
+    AlertWatch.Denied before = watch.history().denied();
+    int stage = ledger.usesFormat8() ? AlertGauge.denialStage(percent) : 0;
+    // A restore forgets the denials, so their count may have fallen.
+    boolean hasNew = denials.count() > 0 && !denials.equals(before.seen());
+    Denials seen = hasNew && ledger.usesFormat8() ? denials : before.seen();
+    if (denials.version() < watch.denialsFrom() && !(hasNew && stage > before.toldStage())) {
+      return watch.with(new AlertWatch.Denied(before.toldStage(), seen));
+    }
+    // An older limit's denials may have been numbered with its thresholds.
+    long earlier = limit.isOfFormat7() ? 0 : watch.rearmings();
+    raise(Alert.Type.FIRST_DENIAL, stage, earlier + watch.history().denialRearmings(), limit, row);
+    return watch
+        .afterDenialIn(denials.version(), usesFormat7)
+        .with(new AlertWatch.Denied(stage, seen));
+  }
+
+  private AlertWatch tellThresholds(
+      AlertWatch watch, Limit limit, LimitUsage row, int percent, long version) {
+    int reached = reached(limit, watch, percent);
+    for (int threshold : watch.percentagesOf(limit)) {
+      if (watch.toldPercent() < threshold && threshold <= reached) {
+        raise(Alert.Type.THRESHOLD, threshold, watch.rearmings(), limit, row);
       }
     }
     if (reached > watch.toldPercent()) {
@@ -312,7 +332,8 @@ public final class AlertRules {
       // A census from before the rise may lack work that still reaches the threshold.
       return watch;
     }
-    return usesFormat7 ? toldAt(work, watch, limit) : watch.withToldPercent(reached);
+    // A threshold that has left the list stays told, since it may be put back.
+    return watch.withToldPercent(usesFormat7 ? Math.min(watch.toldPercent(), percent) : reached);
   }
 
   /** That will lower the period's limit. */
@@ -321,13 +342,22 @@ public final class AlertRules {
     return place.credits().outlastsItsPeriod() && home.credits().heirOf(place) != null;
   }
 
-  /** The id follows from the cause, so a restored cluster gives it again. */
+  /**
+   * The id follows from the cause, so a restored cluster gives it again.
+   *
+   * @param percent a threshold, or the stage of a denial
+   */
   private void raise(Alert.Type type, int percent, long rearmings, Limit limit, LimitUsage row) {
     List<Object> cause = new ArrayList<>(List.of(type, percent, rearmings));
     cause.addAll(periodOf(limit, row));
     raised.add(
         new Alert(
-            Position.of(home.name(), cause.toString()), type, nowMs, home.name(), percent, row));
+            Position.of(home.name(), cause.toString()),
+            type,
+            nowMs,
+            home.name(),
+            type == Alert.Type.THRESHOLD ? percent : 0,
+            row));
   }
 
   /**

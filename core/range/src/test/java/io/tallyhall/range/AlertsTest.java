@@ -9,6 +9,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
@@ -30,6 +31,7 @@ class AlertsTest {
   private final Rig rig;
   private final int ways;
   private final List<Alert> received = new ArrayList<>();
+  private final List<Position> ids = new ArrayList<>();
   private boolean takes = true;
 
   AlertsTest(int ways) {
@@ -38,6 +40,7 @@ class AlertsTest {
     rig.receiver =
         (alert, taken) -> {
           received.add(alert);
+          ids.add(alert.id());
           taken.accept(takes);
         };
     put(SPEC, 100);
@@ -74,9 +77,69 @@ class AlertsTest {
   void aRefundArmsItAgain() {
     rig.charge("k", 90);
     assertTold("THRESHOLD 80: 90 of 100");
-    rig.ask(Request.Decide.refund(SHOP, "k", Amounts.NONE));
-    charge(70);
-    assertTold("THRESHOLD 80: 160 of 190");
+    refund("k");
+    charge(79);
+    assertTold();
+    charge(1);
+    assertTold("THRESHOLD 80: 170 of 190");
+  }
+
+  @Test
+  void refundedWorkReachesNoThreshold() {
+    chargeAndRefund(50, 10);
+    rig.ask(new Request.Grant(SHOP, "tokens", "g", 100, Answer.NEVER));
+    chargeAndRefund(10, 150);
+    charge(159);
+    assertTold();
+    charge(1);
+    assertTold("THRESHOLD 80: 2160 of 2200");
+  }
+
+  @Test
+  void norDoesItAfterAPlanHasReplacedTheLimit() {
+    chargeAndRefund(50, 10);
+    rig.charge("late", 30);
+    rig.ask(new Request.DeleteLimit(SHOP, "tokens", null, 0));
+    put(SPEC.withSoft(true), 100);
+    refund("late");
+    charge(79);
+    assertTold();
+    charge(1);
+    assertTold("THRESHOLD 80: 80 of 100");
+  }
+
+  @Test
+  void aRefundOfAnEarlierPeriodPutsNoThresholdOff() {
+    long endMs = rig.usage().periodEndMs();
+    rig.skipTo(endMs - 60_000);
+    rig.charge("january", 70);
+    rig.skipTo(endMs);
+    refund("january");
+    assertTold("FINAL 0: 70 of 100");
+    charge(80);
+    assertTold("THRESHOLD 80: 80 of 100");
+  }
+
+  @Test
+  void aLargeRequestsDenialLeavesAnAlertForTheBudgetsEnd() {
+    put(PLAIN.withAlertAt(200), 100);
+    charge(960);
+    assertTold("FIRST_DENIAL 0: 0 of 100");
+    charge(49);
+    charge(960);
+    assertTold();
+    charge(43);
+    assertTold();
+    rig.ranges.forEach(range -> range.changeLeader(true));
+    charge(960);
+    assertTold("FIRST_DENIAL 0: 92 of 100");
+    charge(7);
+    charge(2);
+    assertTold("FIRST_DENIAL 0: 99 of 100");
+    charge(1);
+    charge(1);
+    assertTold();
+    assertThat(ids).doesNotHaveDuplicates();
   }
 
   @Test
@@ -177,6 +240,19 @@ class AlertsTest {
 
   private Status charge(long amount) {
     return rig.charge(rig.keyIn(ways - 1), amount).status();
+  }
+
+  private void chargeAndRefund(int times, long amount) {
+    for (int i = 0; i < times; i++) {
+      String key = rig.keyIn(i % ways);
+      rig.charge(key, amount);
+      refund(key);
+    }
+  }
+
+  private void refund(String key) {
+    assertThat(rig.ask(Request.Decide.refund(SHOP, key, Amounts.NONE)).status())
+        .isEqualTo(Status.REFUNDED);
   }
 
   private void put(LimitSpec spec, long size) {

@@ -225,9 +225,11 @@ class ReplacedLimitTest {
     charge(1);
     assertTold("THRESHOLD 80");
     move(HARD.withAlertAt(50, 80), 1_000, EDIT);
+    rig.charge(rig.keyIn(ways - 1), 500);
+    assertTold();
     charge(200);
     rig.charge(rig.keyIn(ways - 1), 1);
-    assertTold();
+    assertTold("FIRST_DENIAL 0");
 
     rig.skipTo(FEBRUARY_MS);
     assertTold("FINAL 0", "FINAL 0");

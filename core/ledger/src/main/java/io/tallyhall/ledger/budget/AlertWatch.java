@@ -35,7 +35,7 @@ public record AlertWatch(
   private static final long HISTORY_FOLLOWS = 1L << 62;
 
   /**
-   * Only cluster format 7 has any.
+   * From cluster format 7.
    *
    * @param takenOver what limits that this one replaced had taken of the same period. It counts
    *     towards both the work and the {@code cap}.
@@ -44,23 +44,49 @@ public record AlertWatch(
    * @param denialRearmings how often a rise has followed a denial
    */
   public record History(
-      long takenOver, boolean handedOn, @Nullable List<Integer> listAtEnd, long denialRearmings) {
-    private static final History NONE = new History(0, false, null, 0);
+      long takenOver,
+      boolean handedOn,
+      @Nullable List<Integer> listAtEnd,
+      long denialRearmings,
+      Denied denied) {
+    private static final History NONE = new History(0, false, null, 0, Denied.NONE);
+
+    private static final int HANDED_ON = 1;
+    private static final int DENIED_FOLLOWS = 2;
 
     private void write(ByteWriter out) {
+      boolean hasDenied = !denied.equals(Denied.NONE);
       out.varint(takenOver)
-          .bool(handedOn)
+          .u8((handedOn ? HANDED_ON : 0) | (hasDenied ? DENIED_FOLLOWS : 0))
           .optional(listAtEnd, (list, to) -> to.list(list, (percent, it) -> it.varint(percent)))
           .varint(denialRearmings);
+      if (hasDenied) {
+        denied.seen.write(out.varint(denied.toldStage));
+      }
     }
 
     private static History read(ByteReader in) {
+      long takenOver = in.varint();
+      int flags = in.upTo(HANDED_ON | DENIED_FOLLOWS);
       return new History(
-          in.varint(),
-          in.bool(),
+          takenOver,
+          (flags & HANDED_ON) != 0,
           in.optional(list -> list.list(from -> from.upTo(LimitExtras.HIGHEST_PERCENT))),
-          in.varint());
+          in.varint(),
+          (flags & DENIED_FOLLOWS) == 0
+              ? Denied.NONE
+              : new Denied(in.upTo(LimitExtras.HIGHEST_PERCENT), Denials.read(in)));
     }
+  }
+
+  /**
+   * From cluster format 8.
+   *
+   * @param toldStage how far the work had come at the last alert of a denial
+   * @param seen the period's at the last look
+   */
+  public record Denied(int toldStage, Denials seen) {
+    private static final Denied NONE = new Denied(0, Denials.NONE);
   }
 
   public static AlertWatch of(Budget budget, long lookAtMs, long cap) {
@@ -79,11 +105,18 @@ public record AlertWatch(
 
   public AlertWatch keeping(List<Integer> listAtEnd) {
     return with(
-        new History(history.takenOver, history.handedOn, listAtEnd, history.denialRearmings));
+        new History(
+            history.takenOver,
+            history.handedOn,
+            listAtEnd,
+            history.denialRearmings,
+            history.denied));
   }
 
   public AlertWatch handedOn() {
-    return with(new History(history.takenOver, true, history.listAtEnd, history.denialRearmings));
+    return with(
+        new History(
+            history.takenOver, true, history.listAtEnd, history.denialRearmings, history.denied));
   }
 
   /** Goes on from what was said of the same period under the limit that this one replaces. */
@@ -100,7 +133,18 @@ public record AlertWatch(
             takenOver,
             false,
             null,
-            Math.max(history.denialRearmings, old.history.denialRearmings)));
+            Math.max(history.denialRearmings, old.history.denialRearmings),
+            new Denied(old.history.denied.toldStage, history.denied.seen)));
+  }
+
+  public AlertWatch with(Denied denied) {
+    return with(
+        new History(
+            history.takenOver,
+            history.handedOn,
+            history.listAtEnd,
+            history.denialRearmings,
+            denied));
   }
 
   private AlertWatch with(History other) {
@@ -165,7 +209,8 @@ public record AlertWatch(
             history.takenOver,
             history.handedOn,
             history.listAtEnd,
-            history.denialRearmings + apart));
+            history.denialRearmings + apart,
+            history.denied));
   }
 
   void write(ByteWriter out) {

@@ -11,7 +11,6 @@ import io.tallyhall.api.bytes.ByteWriter;
  *
  * @param overage work that was reported and did not fit; one holder's stops at {@link
  *     Rules#MAX_AMOUNT} on a hard limit
- * @param deniedIn the limit set's version at the last denial by a limit with alerts, or 0
  */
 public record BudgetCounters(
     long free,
@@ -20,7 +19,7 @@ public record BudgetCounters(
     long openHolds,
     long overage,
     Refunded refunded,
-    long deniedIn) {
+    Denials denials) {
   public static final BudgetCounters ZERO = new BudgetCounters(0, 0, 0, 0, 0);
 
   /** A soft limit counts all its work as overage, so this covers the largest of both. */
@@ -33,7 +32,7 @@ public record BudgetCounters(
 
   public BudgetCounters(
       long free, long used, long held, long openHolds, long overage, Refunded refunded) {
-    this(free, used, held, openHolds, overage, refunded, 0);
+    this(free, used, held, openHolds, overage, refunded, Denials.NONE);
   }
 
   public BudgetCounters(long free, long used, long held, long openHolds, long overage) {
@@ -48,7 +47,7 @@ public record BudgetCounters(
         openHolds + other.openHolds,
         Math.min(overage + other.overage, MOST_SOFT_WORK),
         refunded.plus(other.refunded),
-        Math.max(deniedIn, other.deniedIn));
+        denials.plus(other.denials));
   }
 
   public void write(ByteWriter out) {
@@ -56,12 +55,12 @@ public record BudgetCounters(
     out.varint(
         overage
             | (refunded.amount() == 0 ? 0 : REFUNDS_FOLLOW)
-            | (deniedIn == 0 ? 0 : DENIAL_FOLLOWS));
+            | (denials.equals(Denials.NONE) ? 0 : DENIAL_FOLLOWS));
     if (refunded.amount() != 0) {
       refunded.write(out);
     }
-    if (deniedIn != 0) {
-      out.varint(deniedIn);
+    if (!denials.equals(Denials.NONE)) {
+      denials.write(out);
     }
   }
 
@@ -79,7 +78,7 @@ public record BudgetCounters(
         openHolds,
         overage & ~(REFUNDS_FOLLOW | DENIAL_FOLLOWS),
         refunded,
-        (overage & DENIAL_FOLLOWS) == 0 ? 0 : in.varint());
+        (overage & DENIAL_FOLLOWS) == 0 ? Denials.NONE : Denials.read(in));
   }
 
   static BudgetCounters readVersion1(ByteReader in) {

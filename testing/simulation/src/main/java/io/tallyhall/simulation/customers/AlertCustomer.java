@@ -19,13 +19,14 @@ import java.util.stream.Stream;
 
 /**
  * A workspace with alerts on a hard limit and on a smaller soft one. Their periods end while it is
- * charged, and while it is granted more of the one and credit on the other.
+ * charged and refunded, and while it is granted more of the one and credit on the other.
  */
 final class AlertCustomer {
   private static final String METER = PriceList.METER;
   private static final String HARD = "hard";
   private static final String SOFT = "soft";
   private static final List<Integer> ALERT_AT = List.of(50, 90, 100, 150);
+  private static final List<Integer> STAGES = List.of(50, 90, 99);
   private static final long SOFT_SIZE = 200;
   private static final long TTL_MS = 600_000;
   private static final long MINUTE_MS = 60_000;
@@ -41,10 +42,12 @@ final class AlertCustomer {
   private final List<Denial> denials = new ArrayList<>();
   private final List<LimitUsage> rows = new ArrayList<>();
   private final List<LimitUsage> laterRows = new ArrayList<>();
+  private final List<String> refundable = new ArrayList<>();
   private long anchorMs;
-  private long lastGrantEnd;
+  private long lastRiseEnd;
+  private long lastWorkEnd;
   private long credit;
-  private int grants;
+  private int rises;
   private int keys;
   private int openHolds;
 
@@ -69,12 +72,12 @@ final class AlertCustomer {
     long amount = random.between(1, 300);
     boolean isCredit = random.chance(0.5);
     credit += isCredit ? amount : 0;
-    grants += isCredit ? 0 : 1;
+    rises += isCredit ? 0 : 1;
     callers.askUndated(
         isCredit
             ? new Request.Grant(name, SOFT, "g" + ++keys, amount, Answer.NEVER)
             : new Request.Grant(name, HARD, "g" + ++keys, amount),
-        _ -> lastGrantEnd = world.stamp());
+        _ -> lastRiseEnd = world.stamp());
   }
 
   void spend() {
@@ -95,9 +98,27 @@ final class AlertCustomer {
             Amounts work = Amounts.of(METER, random.between(0, amounts.get(METER)));
             world.after(
                 random.between(0, 2 * World.SECOND),
-                () -> callers.askUndated(Request.Decide.commit(name, key, work), _ -> openHolds--));
+                () ->
+                    callers.askUndated(
+                        Request.Decide.commit(name, key, work),
+                        _ -> {
+                          openHolds--;
+                          lastWorkEnd = world.stamp();
+                        }));
+          } else {
+            refundable.add(key);
+            lastWorkEnd = world.stamp();
           }
         });
+  }
+
+  void refund() {
+    if (!refundable.isEmpty()) {
+      rises++;
+      callers.askUndated(
+          Request.Decide.refund(name, refundable.removeLast(), Amounts.NONE),
+          _ -> lastRiseEnd = world.stamp());
+    }
   }
 
   boolean hasNoHolds() {
@@ -134,38 +155,71 @@ final class AlertCustomer {
   void check() {
     long creditSpent = 0;
     for (LimitUsage row : rows) {
-      int denialAlerts = alerts.of(name, row, Alert.Type.FIRST_DENIAL, 0).size();
+      List<Alert> ofDenials = alerts.of(name, row, Alert.Type.FIRST_DENIAL, 0);
       require(
-          denialAlerts <= Math.min(denialsIn(row).size(), 1 + grants),
+          ofDenials.size() <= Math.min(denialsIn(row).size(), (1 + rises) * (1 + STAGES.size())),
           row + " has too many alerts of denials");
-      creditSpent += row.soft() ? Math.max(0, row.used() - SOFT_SIZE) : 0;
+      require(
+          rises > 0
+              || ofDenials.stream().map(it -> stageOf(it.usage())).distinct().count()
+                  == ofDenials.size(),
+          row + " has two alerts of denials at one stage");
+      creditSpent += row.soft() ? Math.max(0, row.used() - row.refunded() - SOFT_SIZE) : 0;
       for (int percent : ALERT_AT) {
+        List<Alert> told = alerts.of(name, row, Alert.Type.THRESHOLD, percent);
+        require(row.soft() || told.size() <= 1 + rises, row + " has too many alerts at " + percent);
         require(
-            row.soft() || alerts.of(name, row, Alert.Type.THRESHOLD, percent).size() <= 1 + grants,
-            row + " has too many alerts at " + percent);
+            row.soft()
+                || !isFirst(row)
+                || told.stream().allMatch(it -> reaches(it.usage(), percent)),
+            told + " counts refunded work");
       }
     }
     require(creditSpent <= credit, rows + " spent more than the credit of " + credit);
   }
 
+  /** All refunds of the first period are of its own work. */
+  private boolean isFirst(LimitUsage row) {
+    return row.periodEndMs() == anchorMs;
+  }
+
+  private static boolean reaches(LimitUsage row, int percent) {
+    return AlertAudit.reaches(row, percent, row.refunded());
+  }
+
+  private static long stageOf(LimitUsage row) {
+    return STAGES.stream().filter(percent -> reaches(row, percent)).count();
+  }
+
   /** An ended period no longer shows the credit that moved on, so it is held to all there was. */
   private List<Integer> thresholdsToJudge(LimitUsage row) {
-    long limit = row.soft() && row.closed() ? SOFT_SIZE + credit : row.limit();
+    if (!row.soft() || !row.closed()) {
+      return ALERT_AT;
+    }
+    long work = row.used() + row.overage() - row.refunded();
     return ALERT_AT.stream()
-        .filter(percent -> (row.used() + row.overage()) * 100 >= limit * percent)
+        .filter(percent -> work * 100 >= (SOFT_SIZE + credit) * percent)
         .toList();
   }
 
-  /** A denial after the last rise must have an alert with the last limit. */
+  /**
+   * A denial after the last rise must have an alert with the last limit. One after the last work
+   * must have an alert at the last stage.
+   */
   private boolean hasItsDenials(LimitUsage row) {
     List<Alert> told = alerts.of(name, row, Alert.Type.FIRST_DENIAL, 0);
     return denialsIn(row).stream()
         .allMatch(
             denial ->
                 told.stream()
+                    .map(Alert::usage)
                     .anyMatch(
-                        alert ->
-                            denial.start < lastGrantEnd || alert.usage().limit() == row.limit()));
+                        then ->
+                            denial.start < lastRiseEnd
+                                || (then.limit() == row.limit()
+                                    && (denial.start < lastWorkEnd
+                                        || (row.refunded() > 0 && !isFirst(row))
+                                        || stageOf(then) >= stageOf(row)))));
   }
 
   private List<Denial> denialsIn(LimitUsage row) {

@@ -88,6 +88,7 @@ public final class Customers {
     spread(random.between(0, 4), durationNanos, streamer::topUp);
     spread(random.between(10, 80), durationNanos, alerted::spend);
     spread(random.between(0, 4), durationNanos, alerted::grant);
+    spread(random.between(0, 8), durationNanos, alerted::refund);
     trial.grantTrial(
         random.between(0, durationNanos / MILLI),
         () -> spread(random.between(20, 120), durationNanos, trial::charge));
