@@ -88,7 +88,7 @@ public record PlanChange(String plan, Action action, ChangeTerms terms)
       return null;
     }
 
-    private Omitted omittedOf(PlanLimit limit) {
+    public Omitted omittedOf(PlanLimit limit) {
       return omittedOfLimits.getOrDefault(limit.name(), Omitted.NONE);
     }
   }

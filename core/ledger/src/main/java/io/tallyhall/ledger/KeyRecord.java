@@ -7,7 +7,6 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.limits.Cost;
-import io.tallyhall.ledger.limits.LimitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,11 +157,6 @@ public sealed interface KeyRecord extends KeyState {
       case Work work -> work.asked();
       default -> null;
     };
-  }
-
-  /** False for one that has outlasted the purge of its workspace, whose limits it names. */
-  default boolean isReadableBy(LimitSet limitSet) {
-    return RestoreSteps.isReadable(this, limitSet.isFound(true) ? limitSet : LimitSet.EMPTY);
   }
 
   /** Where it is stored, if it is about that key. */

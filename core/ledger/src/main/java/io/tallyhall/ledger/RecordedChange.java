@@ -30,8 +30,7 @@ final class RecordedChange {
       Request.OnWorkspace request,
       boolean alwaysRemembered,
       Supplier<@Nullable Answer> make) {
-    long changeId = PastChange.idOf(request);
-    Answer earlier = before.changes().answerTo(changeId);
+    Answer earlier = before.changes().answerTo(request);
     if (earlier != null) {
       return outcomeOf(earlier, before);
     }
@@ -46,12 +45,7 @@ final class RecordedChange {
     Position recordAt = PastChange.positionOf(request);
     boolean isGrant = request instanceof Request.Grant;
     if (recordAt != null && (!isGrant || isNewGrant(answer))) {
-      PastChange past =
-          ledger.usesFormat7()
-                  && request instanceof Request.Grant grant
-                  && answer instanceof Answer.Granted made
-              ? PastChange.ofGrant(made.amount(), grant.expiresAtMs(), made.periodStartMs())
-              : new PastChange(changeId, answer);
+      PastChange past = pastOf(ledger, request, answer);
       if (!isGrant && (alwaysRemembered || after.limitSet().version() != limitSetVersion)) {
         ledger.accounts().edit(after).remember(List.of(past));
       }
@@ -61,6 +55,17 @@ final class RecordedChange {
           .put(recordAt, nowMs, new KeyRecord.LimitChange(nowMs, past, changed.limitSetVersion()));
     }
     return changed;
+  }
+
+  private static PastChange pastOf(Ledger ledger, Request request, Answer answer) {
+    if (ledger.usesFormat7()
+        && request instanceof Request.Grant grant
+        && answer instanceof Answer.Granted made) {
+      return PastChange.ofGrant(made.amount(), grant.expiresAtMs(), made.periodStartMs());
+    }
+    return ledger.usesFormat8()
+        ? PastChange.ofWhole(request, answer)
+        : new PastChange(PastChange.idOf(request), answer);
   }
 
   static @Nullable Answer versionConflict(@Nullable Long wanted, long version) {

@@ -3,6 +3,7 @@ package io.tallyhall.range;
 import static io.tallyhall.range.PlansTest.EDIT;
 import static io.tallyhall.range.PlansTest.decided;
 import static io.tallyhall.range.Rig.SHOP;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
@@ -20,12 +21,12 @@ import io.tallyhall.api.ReadPlans;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.ledger.budget.PastChange;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A field that a PUT of a limit or a plan leaves out keeps its value. */
 class OmittedFieldsTest {
@@ -88,13 +89,13 @@ class OmittedFieldsTest {
     var resized = (PlanView) rig.ask(putPlan().withKey("k"));
 
     assertThat(resized.isDefault()).isTrue();
-    assertThat(resized.plan())
+    assertThat(storedPlan())
         .isEqualTo(full.with(List.of(new PlanLimit("tokens", FULL, 200))).withVersion(2));
     assertThat(rig.ask(putPlan().withKey("k"))).isEqualTo(resized);
 
     var bare = (PlanView) rig.ask(putPlan(Field.values()));
     assertThat(bare.isDefault()).isFalse();
-    assertThat(bare.plan())
+    assertThat(storedPlan())
         .isEqualTo(Plan.of("pro", PlansTest.monthly("tokens", 200)).withVersion(3));
   }
 
@@ -103,7 +104,8 @@ class OmittedFieldsTest {
     LimitSpec daily = LimitSpec.of("tokens", PeriodKind.DAY);
     for (LimitSpec kept : List.of(daily.withPer(Per.SUBJECT), daily.withSliding(true))) {
       Plan plan = Plan.of("pro", new PlanLimit("tokens", kept, 100));
-      Answer before = rig.ask(PlanChange.put(plan, false, 0));
+      rig.ask(PlanChange.put(plan, false, 0));
+      Answer before = rig.ask(new ReadPlans("pro"));
       Plan alerting = Plan.of("pro", new PlanLimit("tokens", daily.withAlertAt(80), 100));
       var put = PlanChange.Put.ofWhatIsUsed(alerting, false);
 
@@ -114,7 +116,6 @@ class OmittedFieldsTest {
   }
 
   @Test
-  @ExpectedToFail("a change's id leaves out which fields it omits")
   void aKeyThatComesAgainWithAnOptionTurnedOffIsAMismatch() {
     specAfter(put(FULL, 100));
     specAfter(put(PLAIN, 200).withKey("k"));
@@ -124,8 +125,47 @@ class OmittedFieldsTest {
   }
 
   @Test
-  @ExpectedToFail("a plan's limits do not fit in the record of its change")
-  void aPlansPutReplaysWhatItKeptAfterThePlanHasChanged() {
+  void aKeyedPutIsACopyOnlyIfItLeavesOutTheSameFields() {
+    Request.PutLimit resize = put(PLAIN, 200).withKey("k");
+    Answer first = rig.ask(resize);
+    rig.ask(putPlan().withKey("k"));
+
+    assertThat(rig.ask(resize)).isEqualTo(first);
+    assertThat(
+            List.of(
+                resize.withDefaults(),
+                resize.omitting(Omitted.where(_ -> true)),
+                putPlan(Field.ROLLOVER).withKey("k"),
+                putPlan(Field.DEFAULT).withKey("k"),
+                putPlan().withDefaults().withKey("k")))
+        .allSatisfy(other -> assertThat(rig.ask(other).status()).isEqualTo(Status.MISMATCH));
+  }
+
+  @Test
+  void aForgottenKeyThatComesAgainWithAnOptionTurnedOffMakesItsChange() {
+    specAfter(put(FULL, 100));
+    Request.PutLimit resize = put(PLAIN, 200).withKey("k");
+    specAfter(resize);
+    rig.forget(requireNonNull(PastChange.positionOf(resize)));
+
+    assertThat(specAfter(put(PLAIN, 200, Field.ROLLOVER).withKey("k")))
+        .isEqualTo(FULL.withRollover(0));
+  }
+
+  @Test
+  void aPutThatTurnsAnOptionOffReplaysAcrossTheUpgradeToFormat8() {
+    rig = new Rig(7);
+    specAfter(put(FULL, 100));
+    Request.PutLimit off = put(PLAIN, 200, Field.ROLLOVER).withKey("k");
+    Answer first = rig.ask(off);
+    rig.clusterFormat = 8;
+    specAfter(put(FULL, 300));
+
+    assertThat(rig.ask(off)).isEqualTo(first);
+  }
+
+  @Test
+  void aPlansPutReplaysItsAnswerAfterThePlanHasChanged() {
     rig.ask(PlanChange.put(Plan.of("pro", new PlanLimit("tokens", FULL, 100)), false, 0));
     Answer first = rig.ask(putPlan().withKey("k"));
     rig.ask(putPlan(Field.values()));
@@ -150,6 +190,10 @@ class OmittedFieldsTest {
     Plan plan = Plan.of("pro", PlansTest.monthly("tokens", 200));
     return new PlanChange(
         "pro", PlanChange.Put.ofWhatIsUsed(plan, false, turnedOff), ChangeTerms.of(0));
+  }
+
+  private Plan storedPlan() {
+    return ((PlanView) rig.ask(new ReadPlans("pro"))).plan();
   }
 
   private LimitSpec specAfter(Request.PutLimit put) {

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.ArrayList;
@@ -19,12 +20,20 @@ public final class PastChanges {
     this.encoded = encoded;
   }
 
-  public @Nullable Answer answerTo(long changeId) {
+  /** Null unless the request is a copy of one of them. */
+  public @Nullable Answer answerTo(Request request) {
+    long changeId = PastChange.idOf(request);
     return encoded.stream()
         .filter(change -> new ByteReader(change).fixed64() == changeId)
-        .map(change -> PastChange.read(new ByteReader(change)).answer())
+        .map(change -> PastChange.read(new ByteReader(change)))
+        .filter(change -> change.isOf(request))
+        .map(PastChange::answer)
         .findAny()
         .orElse(null);
+  }
+
+  public boolean isEmpty() {
+    return encoded.isEmpty();
   }
 
   /** Oldest first. */

@@ -16,7 +16,7 @@ public record Lifecycle(Stage stage, long nextStageAtMs, int forgottenLimits) {
   static final Lifecycle FIRST = new Lifecycle(Stage.ACTIVE, Answer.NEVER, 0);
 
   /** For a verdict that is copied late, and a caller whose clock is ahead. */
-  private static final long MARGIN_MS = 3_600_000;
+  public static final long MARGIN_MS = 3_600_000;
 
   /** Far longer than a command that names the account can be on its way into the log. */
   private static final long REMOVAL_MS = 60_000;

@@ -12,6 +12,7 @@ import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.EndedHold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.LineItem;
+import io.tallyhall.ledger.RecordLife;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.storage.RecordPages;
@@ -68,7 +69,7 @@ final class FeedRows {
       Names its = namesOf(Details.across(details, found.position()), key);
       if (cost != null
           && its != null
-          && its.limitSet.hasMetersOf(cost)
+          && !RecordLife.hasEnded(record, its.limitSet)
           && (only == null || only.equals(its.workspace))) {
         rows.add(
             new FeedRow(

@@ -97,7 +97,7 @@ final class PriceList {
     callers.ask(
         PlanChange.put(plan, name.equals(DEFAULT), random.random().nextLong()),
         answer -> {
-          Plan stored = ((PlanView) answer).plan();
+          Plan stored = plan.withVersion(((PlanView) answer).plan().version());
           editions.set(index, stored);
           acknowledged.put(name, stored.version());
           then.run();
