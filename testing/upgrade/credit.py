@@ -13,7 +13,7 @@ from typing import Any
 
 from harness import eventually, require, settle, verdict
 from money_kit import Customer, ending_in, plan, stamp
-from operator_kit import process, start, tallyhall, url, wait
+from operator_kit import log, process, start, tallyhall, url, wait
 
 SLOTS = (0, 1, 2)
 CREDIT = 10_000_000
@@ -47,12 +47,8 @@ def final_bills(customer: Customer) -> set[tuple[str, int, int]]:
     return {(row["period_start"], row["used"], row["overage"]) for row in rows if row["final"]}
 
 
-def has_wallets() -> bool:
-    """Only they tell a grant's expiry from another."""
-    key = str(time.time())
-    probe.grant(key, 1)
-    other = {"key": key, "amount": 1}
-    return settle("POST", f"{probe.path}/limits/t/grants", other)["status"] == "mismatch"
+def format_has_risen() -> bool:
+    return all(any("Every node reads format 8" in line for line in log(slot)) for slot in SLOTS)
 
 
 def faults_of(customer: Customer, work: int) -> list[str]:
@@ -73,8 +69,6 @@ require(tallyhall("init", "--url", url(0)).returncode == 0, "init failed")
 wait("ready", *SLOTS)
 
 plan("later", 5)
-probe = Customer("probe", 1)
-probe.limit(0)
 prepaid = [Customer("prepaid", 1), Customer("prepaid-split", 3)]
 savers = [Customer("saver", 1), Customer("saver-split", 3)]
 first_work_at: dict[str, str] = {}
@@ -101,7 +95,7 @@ with ThreadPoolExecutor() as pool:
             process[slot].wait()
             start(slot, SLOTS)
             wait("ready", *SLOTS)
-        require(eventually(has_wallets, 120), "the cluster's format did not rise")
+        require(eventually(format_has_risen, 120), "the cluster's format did not rise")
     finally:
         stop.set()
 
