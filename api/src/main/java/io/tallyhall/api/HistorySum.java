@@ -40,6 +40,25 @@ public final class HistorySum {
     return next == null ? null : read.from(next);
   }
 
+  /** The {@link #total}, unless the read asks for a row for each subject or member. */
+  public Answer answerTo(ReadHistory read) {
+    HistoryPage total = total();
+    for (String name : List.of("subject", "member")) {
+      // A label may have either name.
+      if (read.group().contains(name)
+          && !total.rows().isEmpty()
+          && total.rows().stream()
+              .map(row -> row.labels().toMap().get(name))
+              .allMatch(value -> value == null || value.equals(ReadHistory.OTHER))) {
+        return new Answer.Refused(
+            Status.INVALID,
+            "group names labels, and no row has one called %s; send the %s as a label too, or add up the feed"
+                .formatted(name, name));
+      }
+    }
+    return total;
+  }
+
   /** Oldest first, and then by labels. */
   public HistoryPage total() {
     List<HistoryPage.Row> rows = new ArrayList<>();

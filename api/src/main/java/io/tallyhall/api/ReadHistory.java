@@ -9,6 +9,9 @@ import java.util.List;
  */
 public record ReadHistory(String workspace, Step by, List<String> group, Position position)
     implements Request.LineItemRead {
+  /** The value of a label that could not be told apart. */
+  public static final String OTHER = "other";
+
   /** The order is part of the wire and disk formats. */
   public enum Step {
     DAY(86_400_000, 40),

@@ -363,16 +363,16 @@ public final class TallyhallClient implements AutoCloseable {
    * A {@link HistoryPage} with all the workspace's itemised usage, by the labels in {@code group}.
    */
   public Answer history(String workspace, ReadHistory.Step by, String... group) {
-    ReadHistory read = new ReadHistory(workspace, by, List.of(group));
+    ReadHistory first = new ReadHistory(workspace, by, List.of(group));
     HistorySum sum = new HistorySum();
-    while (read != null) {
+    for (ReadHistory read = first; read != null; ) {
       Answer answer = send(read);
       if (!(answer instanceof HistoryPage page)) {
         return answer;
       }
       read = sum.add(read, page);
     }
-    return sum.total();
+    return sum.answerTo(first);
   }
 
   /** Gives one subject or member its own size of a limit. Null returns it to the limit's size. */

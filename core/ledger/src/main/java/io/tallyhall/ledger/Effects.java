@@ -199,7 +199,7 @@ final class Effects {
       Position key, @Nullable Details details, @Nullable Cost work, long decidedAtMs) {
     LineItem item = Details.itemOf(details);
     if (item != null && work != null) {
-      ledger.histories().count(key, item, work, decidedAtMs, ledger.timeMs());
+      ledger.histories().count(key, item, work, decidedAtMs, ledger);
     }
   }
 

@@ -42,10 +42,10 @@ public final class Histories implements LedgerPart<Histories> {
     return totals == null ? 0 : totals.heapBytes();
   }
 
-  void count(Position key, LineItem item, Cost work, long decidedAtMs, long nowMs) {
+  void count(Position key, LineItem item, Cost work, long decidedAtMs, Ledger ledger) {
     LabelTotals totals = edit(new Position(key.workspace(), 0, item.rank()));
     heapBytes -= totals.heapBytes();
-    totals.add(item, work, decidedAtMs, nowMs);
+    totals.add(item, work, decidedAtMs, ledger.timeMs(), ledger.usesFormat8());
     heapBytes += totals.heapBytes();
   }
 
@@ -94,7 +94,10 @@ public final class Histories implements LedgerPart<Histories> {
         frozen.scan(
             Position.MIN,
             totals -> {
-              image.begin(LedgerImage.Item.HISTORY);
+              image.begin(
+                  totals.hasParts()
+                      ? LedgerImage.Item.HISTORY_WITH_PARTS
+                      : LedgerImage.Item.HISTORY);
               totals.write(image);
               return true;
             });
@@ -102,14 +105,14 @@ public final class Histories implements LedgerPart<Histories> {
 
   @Override
   public void join(LedgerImage.Item item, LedgerImage.Reader image) {
-    LabelTotals read = LabelTotals.read(image);
+    LabelTotals read = LabelTotals.read(image, item == LedgerImage.Item.HISTORY_WITH_PARTS);
     if (bySlot.get(read.slot) == null) {
       put(read);
       return;
     }
     LabelTotals totals = edit(read.slot);
     heapBytes -= totals.heapBytes();
-    read.cells().forEach(totals::add);
+    read.cells().forEach(cell -> totals.add(cell, image.into().usesFormat8()));
     heapBytes += totals.heapBytes();
   }
 

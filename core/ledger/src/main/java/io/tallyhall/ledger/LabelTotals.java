@@ -6,47 +6,51 @@ import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One holder's itemised usage of one workspace: a <em>cell</em> for each hour or day, combination
- * of labels and meter.
+ * One holder's itemised usage of one workspace. Work whose combination of labels finds no room is
+ * <em>other</em>. From cluster format 8, that is also counted in <em>parts</em> by each label
+ * alone, so that one label's many values do not hide another's.
  */
 public final class LabelTotals {
-  public static final int MAX_COMBINATIONS = 256;
+  /** The labels by which other work is counted. */
+  private static final int MAX_NAMES = 16;
 
-  /** The number of every combination that found no room. */
-  private static final int OTHER = MAX_COMBINATIONS;
-
-  /**
-   * Enough for every combination on eleven meters at all times. Beyond it only other cells are
-   * made.
-   */
-  private static final int MAX_CELLS = 1 << 18;
-
-  // A cell's key has its step, its start in steps, its combination and its meter, in this order.
-  private static final int FIELD_BITS = 12;
-  private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
-
-  /** Keys are stored, so a meter's 13th bit lies where no combination's number reaches. */
-  private static final int HIGH_METER = 1 << (2 * FIELD_BITS - 1);
-
-  private static final int STEP_SHIFT = 2 * FIELD_BITS + Integer.SIZE;
   private static final ReadHistory.Step[] STEPS = ReadHistory.Step.values();
 
-  /** {@code labels} is null for the combinations that found no room. */
+  /**
+   * @param labels null for other work
+   * @param isPartOfOther whether it says how much of the other work had its one label
+   */
   public record Cell(
-      ReadHistory.Step step, long startMs, @Nullable Labels labels, int meter, long amount) {
+      ReadHistory.Step step,
+      long startMs,
+      @Nullable Labels labels,
+      int meter,
+      long amount,
+      boolean isPartOfOther) {
+    private static final int OTHER = 0;
+    private static final int LABELLED = 1;
+    private static final int PART = 2;
+
+    public Cell {
+      if (isPartOfOther && labels != null && labels.toMap().size() != 1) {
+        throw new MalformedException("a part of other usage needs one label");
+      }
+    }
+
     void write(ByteWriter out) {
-      out.u8(step.ordinal()).varint(startMs / step.lengthMs).bool(labels != null);
+      out.u8(step.ordinal()).varint(startMs / step.lengthMs);
+      out.u8(labels == null ? OTHER : isPartOfOther ? PART : LABELLED);
       if (labels != null) {
         labels.write(out);
       }
@@ -55,12 +59,15 @@ public final class LabelTotals {
 
     static Cell read(ByteReader in) {
       ReadHistory.Step step = in.oneOf(STEPS);
+      long startMs = step.lengthMs * in.upTo(Integer.MAX_VALUE);
+      int kind = in.upTo(PART);
       return new Cell(
           step,
-          step.lengthMs * in.upTo(Integer.MAX_VALUE),
-          in.bool() ? Labels.read(in) : null,
+          startMs,
+          kind == OTHER ? null : Labels.read(in),
           in.upTo(LimitSet.MAX_LIMITS_EVER),
-          in.varint() & Rules.MAX_AMOUNT);
+          in.varint() & Rules.MAX_AMOUNT,
+          kind == PART);
     }
   }
 
@@ -70,207 +77,139 @@ public final class LabelTotals {
   /** Who may change it in place. Anyone else must copy it, since a worker may be reading it. */
   @Nullable Object owner;
 
-  /** By number. One that no cell has is null. */
-  private @Nullable Labels[] combinations = new Labels[0];
-
-  private long[] keys = new long[2];
-  private long[] amounts = new long[2];
-  private int size;
-  private long combinationBytes;
-  private long tidiedInHour;
+  private final LabelCells whole;
+  private final Map<String, LabelCells> partsByName = new TreeMap<>();
 
   public LabelTotals(Position slot) {
+    this(slot, new LabelCells());
+  }
+
+  private LabelTotals(Position slot, LabelCells whole) {
     this.slot = slot;
+    this.whole = whole;
   }
 
   /** Counts work in the hour and the day of its decision. */
   public void add(LineItem item, Cost work, long decidedAtMs, long nowMs) {
-    tidy(nowMs);
-    int number = numberOf(item.labels(), item.mayTakeMemory());
+    add(item, work, decidedAtMs, nowMs, true);
+  }
+
+  void add(LineItem item, Cost work, long decidedAtMs, long nowMs, boolean countsParts) {
+    if (whole.tidy(nowMs)) {
+      partsByName.values().forEach(parts -> parts.tidy(nowMs));
+      partsByName.values().removeIf(LabelCells::isEmpty);
+    }
+    boolean mayGrow = item.mayTakeMemory();
+    int number = whole.numberOf(item.labels(), mayGrow);
     for (ReadHistory.Step step : STEPS) {
       for (int i = 0; i < work.size(); i++) {
-        addAt(
-            indexOf(step, decidedAtMs, number, work.meter(i), item.mayTakeMemory()),
-            work.amount(i));
+        if (number == LabelCells.OTHER
+            || !whole.add(step, decidedAtMs, number, work.meter(i), work.amount(i), mayGrow)) {
+          var cell =
+              new Cell(step, decidedAtMs, item.labels(), work.meter(i), work.amount(i), false);
+          addAsOther(cell, countsParts, mayGrow);
+        }
       }
     }
   }
 
   /** Adds a cell of another holder. */
   public void add(Cell cell) {
-    addAt(indexOf(cell), cell.amount);
+    add(cell, true);
+  }
+
+  void add(Cell cell, boolean countsParts) {
+    if (cell.isPartOfOther) {
+      addToParts(cell, true);
+    } else if (!addIfItFits(whole, cell, cell.labels, true)) {
+      addAsOther(cell, countsParts, true);
+    }
+  }
+
+  private void addAsOther(Cell cell, boolean countsParts, boolean mayGrow) {
+    whole.add(cell.step, cell.startMs, LabelCells.OTHER, cell.meter, cell.amount, true);
+    if (countsParts) {
+      addToParts(cell, mayGrow);
+    }
+  }
+
+  private void addToParts(Cell cell, boolean mayGrow) {
+    for (var label : (cell.labels == null ? Labels.NONE : cell.labels).toMap().entrySet()) {
+      LabelCells parts = partsOf(label.getKey(), mayGrow);
+      if (parts != null) {
+        addIfItFits(parts, cell, Labels.of(label.getKey(), label.getValue()), mayGrow);
+      }
+    }
+  }
+
+  private static boolean addIfItFits(
+      LabelCells table, Cell cell, @Nullable Labels labels, boolean mayGrow) {
+    int number = table.numberOf(labels, mayGrow);
+    return number != LabelCells.OTHER
+        && table.add(cell.step, cell.startMs, number, cell.meter, cell.amount, mayGrow);
+  }
+
+  private @Nullable LabelCells partsOf(String name, boolean mayGrow) {
+    return mayGrow && partsByName.size() < MAX_NAMES
+        ? partsByName.computeIfAbsent(name, _ -> new LabelCells())
+        : partsByName.get(name);
   }
 
   /** A repeat changes nothing. */
   void put(Cell cell) {
-    int index = indexOf(cell);
-    amounts[index] = cell.amount;
+    LabelCells table =
+        cell.isPartOfOther && cell.labels != null
+            ? partsOf(cell.labels.toMap().keySet().iterator().next(), true)
+            : whole;
+    if (table != null) {
+      table.put(cell);
+    }
   }
 
   public List<Cell> cells() {
-    return IntStream.range(0, size).mapToObj(this::cell).toList();
+    return Stream.concat(
+            whole.cells(false),
+            partsByName.values().stream()
+                .flatMap(parts -> parts.cells(true))
+                .filter(cell -> cell.labels != null))
+        .toList();
   }
 
   long heapBytes() {
-    return 200 + 2L * Long.BYTES * keys.length + combinationBytes;
+    long bytes = whole.heapBytes();
+    if (!partsByName.isEmpty()) {
+      bytes += partsByName.values().stream().mapToLong(LabelCells::heapBytes).sum();
+    }
+    return bytes;
   }
 
   LabelTotals copy() {
-    LabelTotals copy = new LabelTotals(slot);
-    copy.combinations = combinations.clone();
-    copy.keys = keys.clone();
-    copy.amounts = amounts.clone();
-    copy.size = size;
-    copy.combinationBytes = combinationBytes;
-    copy.tidiedInHour = tidiedInHour;
+    LabelTotals copy = new LabelTotals(slot, whole.copy());
+    partsByName.forEach((name, parts) -> copy.partsByName.put(name, parts.copy()));
     return copy;
+  }
+
+  boolean hasParts() {
+    return !partsByName.isEmpty();
   }
 
   void write(Supplier<ByteWriter> pieces) {
     ByteWriter head = pieces.get();
     slot.write(head);
-    head.varint(tidiedInHour).varint(combinations.length).varint(size);
-    for (Labels labels : combinations) {
-      ByteWriter out = pieces.get().bool(labels != null);
-      if (labels != null) {
-        labels.write(out);
-      }
-    }
-    for (int i = 0; i < size; i++) {
-      pieces.get().varint(keys[i] - (i == 0 ? 0 : keys[i - 1])).varint(amounts[i]);
+    whole.write(head, pieces);
+    if (hasParts()) {
+      pieces.get().varint(partsByName.size());
+      partsByName.forEach((name, parts) -> parts.write(pieces.get().string(name), pieces));
     }
   }
 
-  static LabelTotals read(Supplier<ByteReader> pieces) {
+  static LabelTotals read(Supplier<ByteReader> pieces, boolean hasParts) {
     ByteReader head = pieces.get();
-    LabelTotals totals = new LabelTotals(Position.read(head));
-    totals.tidiedInHour = head.varint();
-    totals.combinations = new Labels[head.upTo(MAX_COMBINATIONS)];
-    int cells = head.upTo(Integer.MAX_VALUE);
-    for (int i = 0; i < totals.combinations.length; i++) {
+    LabelTotals totals = new LabelTotals(Position.read(head), LabelCells.read(head, pieces));
+    for (int left = hasParts ? pieces.get().upTo(MAX_NAMES) : 0; left > 0; left--) {
       ByteReader in = pieces.get();
-      totals.setCombination(i, in.bool() ? Labels.read(in) : null);
-    }
-    long key = 0;
-    for (int i = 0; i < cells; i++) {
-      ByteReader in = pieces.get();
-      key += in.varint();
-      totals.insert(i, key);
-      totals.amounts[i] = in.varint();
+      totals.partsByName.put(in.string(), LabelCells.read(in, pieces));
     }
     return totals;
-  }
-
-  private Cell cell(int index) {
-    long key = keys[index];
-    ReadHistory.Step step = STEPS[(int) (key >>> STEP_SHIFT)];
-    int number = numberIn(key);
-    return new Cell(
-        step,
-        step.lengthMs * (int) (key >>> (2 * FIELD_BITS)),
-        number == OTHER ? null : combinations[number],
-        ((int) key & FIELD_MASK) | ((key & HIGH_METER) == 0 ? 0 : 1 << FIELD_BITS),
-        amounts[index]);
-  }
-
-  private static int numberIn(long key) {
-    return (int) ((key & ~HIGH_METER) >>> FIELD_BITS) & FIELD_MASK;
-  }
-
-  private void addAt(int index, long amount) {
-    amounts[index] = Math.min(amounts[index] + amount, Rules.MAX_AMOUNT);
-  }
-
-  private int indexOf(Cell cell) {
-    return indexOf(
-        cell.step,
-        cell.startMs,
-        cell.labels == null ? OTHER : numberOf(cell.labels, true),
-        cell.meter,
-        true);
-  }
-
-  /** Makes the cell if there is none. */
-  private int indexOf(ReadHistory.Step step, long timeMs, int number, int meter, boolean mayGrow) {
-    long key =
-        ((long) step.ordinal() << STEP_SHIFT)
-            | ((timeMs / step.lengthMs) << (2 * FIELD_BITS))
-            | ((long) number << FIELD_BITS)
-            | (meter > FIELD_MASK ? HIGH_METER : 0)
-            | (meter & FIELD_MASK);
-    int index = Arrays.binarySearch(keys, 0, size, key);
-    if (index >= 0) {
-      return index;
-    } else if ((size >= MAX_CELLS || !mayGrow) && number != OTHER) {
-      return indexOf(step, timeMs, OTHER, meter, true);
-    }
-    insert(-index - 1, key);
-    return -index - 1;
-  }
-
-  private void insert(int index, long key) {
-    if (size == keys.length) {
-      resize();
-    }
-    System.arraycopy(keys, index, keys, index + 1, size - index);
-    System.arraycopy(amounts, index, amounts, index + 1, size - index);
-    keys[index] = key;
-    amounts[index] = 0;
-    size++;
-  }
-
-  private void resize() {
-    keys = Arrays.copyOf(keys, size + size / 4 + 2);
-    amounts = Arrays.copyOf(amounts, keys.length);
-  }
-
-  private int numberOf(Labels labels, boolean mayGrow) {
-    int free = combinations.length;
-    for (int i = 0; i < combinations.length; i++) {
-      if (labels.equals(combinations[i])) {
-        return i;
-      } else if (combinations[i] == null) {
-        free = i;
-      }
-    }
-    if (free == OTHER || !mayGrow) {
-      return OTHER;
-    }
-    combinations = Arrays.copyOf(combinations, Math.max(combinations.length, free + 1));
-    setCombination(free, labels);
-    return free;
-  }
-
-  private void setCombination(int number, @Nullable Labels labels) {
-    combinationBytes += heapBytesOf(labels) - heapBytesOf(combinations[number]);
-    combinations[number] = labels;
-  }
-
-  private static long heapBytesOf(@Nullable Labels labels) {
-    return labels == null ? 0 : 200 + 130L * labels.toMap().size() + 3L * labels.encodedBytes();
-  }
-
-  /** Once an hour, drops the cells that are too old, and the combinations that only they had. */
-  private void tidy(long nowMs) {
-    long hour = TimeUnit.MILLISECONDS.toHours(nowMs);
-    if (hour == tidiedInHour) {
-      return;
-    }
-    tidiedInHour = hour;
-    BitSet inUse = new BitSet();
-    int kept = 0;
-    for (int i = 0; i < size; i++) {
-      Cell cell = cell(i);
-      if (cell.startMs >= cell.step.oldestAt(nowMs)) {
-        inUse.set(numberIn(keys[i]));
-        keys[kept] = keys[i];
-        amounts[kept++] = amounts[i];
-      }
-    }
-    size = kept;
-    resize();
-    for (int i = inUse.nextClearBit(0); i < combinations.length; i = inUse.nextClearBit(i + 1)) {
-      setCombination(i, null);
-    }
   }
 }

@@ -43,7 +43,8 @@ public final class LedgerImage {
     HISTORY,
     PLAN,
     LATE_ROW,
-    PURGED_PERIODS;
+    PURGED_PERIODS,
+    HISTORY_WITH_PARTS;
 
     private LedgerPart<?> partOf(Ledger ledger) {
       return switch (this) {
@@ -52,7 +53,7 @@ public final class LedgerImage {
         case PENDING_CLAIMS, VERDICTS, LATE_ROW -> ledger.claims();
         case PURGED_PERIODS -> ledger.purgedPeriods();
         case PLAN -> ledger.plans();
-        case HISTORY -> ledger.histories();
+        case HISTORY, HISTORY_WITH_PARTS -> ledger.histories();
         case SUBJECT -> ledger.subjects();
         case PINNED_BINDING -> ledger.pinnedBindings();
       };

@@ -15,7 +15,8 @@ class LabelTotalsMetersTest {
     List<LabelTotals.Cell> cells =
         IntStream.range(0, LimitSet.MAX_LIMITS_EVER)
             .mapToObj(
-                meter -> new LabelTotals.Cell(ReadHistory.Step.DAY, 0, null, meter, meter + 1L))
+                meter ->
+                    new LabelTotals.Cell(ReadHistory.Step.DAY, 0, null, meter, meter + 1L, false))
             .toList();
     LabelTotals totals = new LabelTotals(Position.MIN);
     cells.forEach(totals::add);

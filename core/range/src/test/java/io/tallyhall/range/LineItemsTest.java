@@ -272,22 +272,74 @@ class LineItemsTest {
   @Test
   void historyKeepsItsSpansAndTellsOnlySoManyLabelsApart() {
     itemise(1_000, 1);
-    for (int i = 0; i < 260; i++) {
+    for (int i = 0; i < 516; i++) {
       rig.ask(
           Request.Decide.charge(SHOP, "k" + i, tokens(1)).labelled(Labels.of("model", "m" + i)));
     }
     assertThat(history(ReadHistory.Step.HOUR, "model"))
-        .hasSize(257)
+        .hasSize(513)
         .contains(row(0, Labels.of("model", "other"), 4));
 
     rig.skipTo(Rig.START_MS + 48 * HOUR_MS);
     assertThat(history(ReadHistory.Step.HOUR)).isEmpty();
-    assertThat(history(ReadHistory.Step.DAY)).containsExactly(row(0, Labels.NONE, 260));
+    assertThat(history(ReadHistory.Step.DAY)).containsExactly(row(0, Labels.NONE, 516));
 
     rig.skipTo(Rig.START_MS + 40 * 24 * HOUR_MS);
     rig.ask(Request.Decide.charge(SHOP, "late", tokens(2)).labelled(LARGE));
     assertThat(history(ReadHistory.Step.DAY, "model")).containsExactly(row(40 * 24, LARGE, 2));
     rig.assertSound();
+  }
+
+  @Test
+  void oneLabelsManyValuesHideNoOtherLabel() {
+    itemise(10_000, 2);
+    for (int i = 0; i < 700; i++) {
+      Labels labels = Labels.of(Map.of("model", "m" + i / 350, "api_key", "k" + i));
+      rig.ask(Request.Decide.charge(SHOP, "k" + i, tokens(1)).labelled(labels));
+    }
+    List<HistoryPage.Row> byModel =
+        List.of(row(0, Labels.of("model", "m0"), 350), row(0, Labels.of("model", "m1"), 350));
+    assertThat(history(ReadHistory.Step.DAY, "model")).isEqualTo(byModel);
+
+    rig.ranges.forEach(range -> range.changeLeader(true));
+    rig.settle();
+    rig.merge();
+    assertThat(history(ReadHistory.Step.HOUR, "model")).isEqualTo(byModel);
+    assertThat(history(ReadHistory.Step.DAY)).containsExactly(row(0, Labels.NONE, 700));
+    assertThat(history(ReadHistory.Step.DAY, "api_key"))
+        .hasSize(2 * 256 + 1)
+        .contains(row(0, Labels.of("api_key", "other"), 700 - 2 * 256));
+    assertThat(history(ReadHistory.Step.DAY, "api_key", "model"))
+        .contains(row(0, Labels.of(Map.of("api_key", "other", "model", "other")), 700 - 256));
+    rig.assertSound();
+  }
+
+  @Test
+  void groupingByMemberIsRefusedUnlessALabelHasThatName() {
+    itemise(1_000, 1);
+    ReadHistory read = new ReadHistory(SHOP, ReadHistory.Step.DAY, List.of("member"));
+    HistorySum sum = new HistorySum();
+    rig.ask(Request.Decide.charge(SHOP, "a", tokens(1)).by(Party.of("eng", "k1")));
+    sum.add(read, (HistoryPage) rig.ask(read));
+    assertThat(sum.answerTo(read).status()).isEqualTo(Status.INVALID);
+
+    rig.ask(Request.Decide.charge(SHOP, "b", tokens(1)).labelled(Labels.of("member", "k1")));
+    sum.add(read, (HistoryPage) rig.ask(read));
+    assertThat(((HistoryPage) sum.answerTo(read)).rows()).hasSize(2);
+  }
+
+  @Test
+  void aFirstPassThatOutlastsItsHourIsTooOld() {
+    itemise(1_000, 1);
+    chargeMany(20);
+    rig.skipTo(Rig.START_MS + 23 * HOUR_MS + 1_000);
+    assertThat(next(FeedSelection.ALL).rows()).hasSize(7);
+    rig.skipTo(rig.millis() + HOUR_MS - 1_000);
+    assertThat(next(FeedSelection.ALL).rows()).hasSize(7);
+    rig.skipTo(rig.millis() + 1_000);
+
+    assertThat(rig.ask(ReadFeed.of(FeedSelection.ALL, cursor, 7)).status())
+        .isEqualTo(Status.TOO_OLD);
   }
 
   @Test

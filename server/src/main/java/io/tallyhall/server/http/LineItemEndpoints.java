@@ -75,7 +75,7 @@ final class LineItemEndpoints {
     if (next != null) {
       call.thread().execute(() -> addHistory(call, next, sum));
     } else {
-      reply(call, sum.total(), null);
+      reply(call, sum.answerTo(request), null);
     }
   }
 

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one range's share of a workspace's usage by hour or day. */
 public final class HistoryRead {
+  private record StartAndMeter(long startMs, int meter) {}
+
   private HistoryRead() {}
 
   public static void start(LeaderTerm term, RangeAttempt attempt, ReadHistory request) {
@@ -54,16 +56,31 @@ public final class HistoryRead {
         Labels.of(
             request.group().stream()
                 .distinct()
-                .collect(Collectors.toMap(name -> name, _ -> "other")));
+                .collect(Collectors.toMap(name -> name, _ -> ReadHistory.OTHER)));
     Map<Labels, Labels> grouped = new HashMap<>();
     HistorySum sum = new HistorySum();
-    for (LabelTotals.Cell cell : totals.cells()) {
-      if (cell.step() == request.by() && cell.startMs() >= sinceMs) {
-        Labels labels =
-            cell.labels() == null
-                ? other
-                : grouped.computeIfAbsent(cell.labels(), all -> all.only(request.group()));
-        sum.add(cell.startMs(), labels, meters.get(cell.meter()), cell.amount());
+    List<LabelTotals.Cell> cells =
+        totals.cells().stream()
+            .filter(cell -> cell.step() == request.by() && cell.startMs() >= sinceMs)
+            .toList();
+    Map<StartAndMeter, Long> toldApart = new HashMap<>();
+    for (LabelTotals.Cell cell : cells) {
+      Labels all = cell.labels();
+      if (all == null
+          || (cell.isPartOfOther() && !all.toMap().keySet().equals(other.toMap().keySet()))) {
+        continue;
+      }
+      Labels labels = grouped.computeIfAbsent(all, _ -> all.only(request.group()));
+      sum.add(cell.startMs(), labels, meters.get(cell.meter()), cell.amount());
+      if (cell.isPartOfOther()) {
+        toldApart.merge(new StartAndMeter(cell.startMs(), cell.meter()), cell.amount(), Long::sum);
+      }
+    }
+    for (LabelTotals.Cell cell : cells) {
+      Long told = toldApart.get(new StartAndMeter(cell.startMs(), cell.meter()));
+      if (cell.labels() == null && (told == null || told < cell.amount())) {
+        long rest = cell.amount() - (told == null ? 0 : told);
+        sum.add(cell.startMs(), other, meters.get(cell.meter()), rest);
       }
     }
     return sum.total().rows();
