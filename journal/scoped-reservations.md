@@ -65,6 +65,14 @@ Closing ends that hour early, and at first said nothing: the caller had been tol
 Work that went on after such a close was dropped too, since its key depended on how the first settlement had ended. It now
 takes the record key twice, which leaves the first free for whoever makes the lost commit later and finds it expired.
 
+## A scope never resumes a hold
+
+Until 0.8.0 a scope could be given an `owner`, and then took over that owner's open hold. The cluster bills a hold's highest total, so two tries under one hold hid each other's work.
+A table of turns in each process [mended that within a process](bugs/retried-scope-swallows-delayed-bill.md), and no client could mend it between two: a second try cannot tell a crashed first try from one that still owes its bill.
+Keeping a total for each try would have needed a new field in the reserve, the report, the hold and the backup.
+
+Now every scope reserves under a random owner, and the three tables are gone. The price is that a crashed try's hold stays until it expires, and that the next try takes a new key, as it already had to once a scope had ended.
+
 ## Abandoned streams
 
 When a caller hangs up, Starlette drops a plain generator without closing it. Its scope ended only when the collector found it, and the
@@ -76,10 +84,7 @@ keeper extended the hold meanwhile. We had assumed that work always ends. A prom
 | See whether the generator's frame is suspended | Python only, and a suspended async generator may just be waiting for its model. |
 | Stop extending every scope after a while | Work that costs its whole hold shows no progress, and may rightly take hours. |
 | Settle counting work after one silent time to live | The example's is 3 s, and a model can think for longer. |
-| The same, but after a minute at least | Chosen. |
-
-None of the first four was built. A wrong guess of abandonment costs the hold's protection but no money: the next `use` starts
-the keeper again, and it records the rest. In between it has no thread or timer, so streams that never come back leak nothing.
+| The same, but after a minute at least | Chosen until 0.8.0. [Models that send their usage last](quiet-and-dropped-work.md) lost their holds by it. |
 
 The collector can close a generator on any thread, including the one that sends. Waiting there for the settlement
 would never end, so after `GeneratorExit` the blocking scope waits for a second at most.

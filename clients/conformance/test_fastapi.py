@@ -68,7 +68,6 @@ def test_a_caller_that_hangs_up_pays_for_what_was_sent(
 ) -> None:
     with service.http.stream("GET", "/chat", params={"prompt": "word " * 100}) as reply:
         next(reply.iter_text())
-    # Sooner than the minute after which the client would settle it as abandoned.
     eventually(lambda: cluster.figures(workspace)[1] == 0, seconds=30)
     assert 1 <= cluster.figures(workspace)[0] < 100
 

@@ -60,13 +60,3 @@ def test_a_killed_client_loses_at_most_its_last_second(
         # A kill can fall between a token's count and its mark.
         assert billed <= done + 1, name
         assert lost <= MOST_SECONDS_LOST, name
-
-
-def test_a_resumed_hold_bills_the_work_of_both_its_users(
-    client: Driver, cluster: Cluster, workspace: str
-) -> None:
-    hold = {"key": "job", "owner": "job", "amounts": {"tokens": 10}, "ttl_ms": 60_000}
-    cluster.post("/v1/reserve", workspace=workspace, **hold)
-    cluster.post("/v1/report", workspace=workspace, key="job", amounts={"tokens": 6})
-    assert client("scope", workspace, **hold, steps=["use", "use"])["status"] == "returned"
-    assert cluster.figures(workspace) == (8, 0)

@@ -3,12 +3,11 @@
 import signal
 from pathlib import Path
 
-import pytest
 from cluster import Cluster
 from conftest import DRIVERS, Driver
 from test_scopes import HOLD, Gate
 
-JOB = {"owner": "job", "streams": True, "timeout_ms": 5_000}
+JOB = {"streams": True, "timeout_ms": 5_000}
 
 
 def test_a_job_that_is_tried_again_leaves_its_first_trys_bill_whole(
@@ -33,9 +32,6 @@ def test_a_job_that_is_tried_again_leaves_its_first_trys_bill_whole(
         assert cluster.figures(name) == (2, 0), name
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="a hold has one total, not one for each try"
-)
 def test_a_job_that_is_tried_again_in_another_process_is_billed_for_both_tries(
     cluster: Cluster, workspace: str, tmp_path: Path
 ) -> None:
@@ -47,9 +43,11 @@ def test_a_job_that_is_tried_again_in_another_process_is_billed_for_both_tries(
         assert first.receive()["status"] == "unknown"
         # So that the second try comes before the first's resend.
         first.signal(signal.SIGSTOP)
-    ran = second("scope", workspace, **HOLD, owner="job", steps=["use"])["ran"]
+    repeated = second("scope", workspace, **HOLD, steps=["use"])
+    renamed = second("scope", workspace, **HOLD | {"key": "second try"}, steps=["use"])
     first.signal(signal.SIGCONT)
     first.stop()
     second.stop()
-    if (billed := cluster.figures(workspace)[0]) != 2 + ran:
-        pytest.fail(f"{billed} of {2 + ran} was billed")
+    assert repeated == {"status": "conflict", "ran": False}
+    assert renamed["ran"]
+    assert cluster.figures(workspace) == (3, 0)

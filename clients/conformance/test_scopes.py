@@ -91,14 +91,10 @@ def test_only_one_of_two_overlapping_scopes_runs(
     assert cluster.figures(workspace) == (2, 0)
 
 
-def test_a_scope_resumes_the_hold_of_its_owner(
-    client: Driver, cluster: Cluster, workspace: str
-) -> None:
-    client("reserve", workspace, **HOLD, owner="worker 7")
+def test_a_scope_never_resumes_a_hold(client: Driver, cluster: Cluster, workspace: str) -> None:
+    client("reserve", workspace, **HOLD)
     assert client("scope", workspace, **HOLD, steps=[]) == {"status": "conflict", "ran": False}
     assert cluster.figures(workspace) == (0, 10)
-    assert client("scope", workspace, **HOLD, owner="worker 7", steps=["use"])["ran"]
-    assert cluster.figures(workspace) == (1, 0)
 
 
 def test_a_scope_returns_usage(client: Driver, workspace: str) -> None:
@@ -179,21 +175,6 @@ def test_a_process_that_is_stopped_during_the_work_settles_first(
     doomed.signal(signal.SIGTERM)
     doomed.stop()
     assert cluster.figures(workspace) == (2, 0)
-
-
-def test_a_cancelled_scope_leaves_its_owners_hold_to_the_retry(
-    client: Driver, cluster: Cluster, workspace: str
-) -> None:
-    first = Driver(client.language, cluster)
-    first("usage", workspace)
-    with cluster.frozen(*cluster.nodes):
-        answer = first("scope", workspace, **HOLD, owner="job", steps=[], cancel_after_ms=200)
-    assert answer == {"status": "cancelled", "ran": False}
-    eventually(lambda: cluster.figures(workspace) == (0, 10))
-    first.signal(signal.SIGTERM)
-    first.stop()
-    assert client("scope", workspace, **HOLD, owner="job", steps=["use"])["status"] == "returned"
-    assert cluster.figures(workspace) == (1, 0)
 
 
 def test_work_whose_hold_was_released_is_recorded(

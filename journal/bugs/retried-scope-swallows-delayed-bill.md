@@ -15,7 +15,7 @@ Taking the turn before the reserve: a caller that cancels a scope and starts the
 **Left.** A second try in another process still resumes the hold while the first process owes its bill, and only the higher total is billed.
 The second process cannot tell that from a crash. Only the cluster could add the two, by keeping a total for each try.
 The first process cannot make up the difference, since no answer says how much of the hold's total is its own. The second could bill by records instead, but those would need room beside the hold, and a refund of the key would miss them.
-`test_a_job_that_is_tried_again_in_another_process_is_billed_for_both_tries` shows it, and is expected to fail.
+
 
 **Tried.** A Python scope that resumed a hold ended it at its stored totals, and recorded its own work under new keys. That test then passed, since the first process's late report adds what is its own.
 But every job that is resumed after a crash then runs with no hold. On a hard limit of 10, another charge took the room, the job's 8 units became overage, and a refund of its key got `conflict`. That is the common case, so the change was dropped.
@@ -23,4 +23,6 @@ Call numbers cannot tell the tries apart either, since each node numbers the rep
 
 **Cost.** Such a second try is refused. Without the outage it was refused already, since its hold had ended.
 
-**Test.** The three `retry` rows and `twin with the same owner` in `clients/conformance/scopes.csv`, which all three clients run.
+**Since 0.8.0** [a scope never resumes a hold](../scoped-reservations.md#a-scope-never-resumes-a-hold), which removes both the table and what was left.
+
+**Test.** The `retry` rows of `clients/conformance/scopes.csv`, which all three clients run, and `clients/conformance/test_outages.py`.

@@ -17,11 +17,10 @@ async function wait(gate) {
 }
 
 async function scope(client, fields) {
-  const { workspace, amounts, key, owner, ttl_ms: ttlMs, include_usage: includeUsage } = fields;
+  const { workspace, amounts, key, ttl_ms: ttlMs, include_usage: includeUsage } = fields;
   const signal = fields.cancel_after_ms && AbortSignal.timeout(fields.cancel_after_ms);
   const options = {
     key,
-    owner,
     ttlMs,
     includeUsage,
     signal,

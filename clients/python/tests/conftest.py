@@ -1,7 +1,7 @@
 from collections.abc import Iterator
 
 import pytest
-from tallyhall import _resending, _scope, _turns
+from tallyhall import _resending, _scope
 
 
 @pytest.fixture(autouse=True)
@@ -12,5 +12,3 @@ def scopes(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     yield
     for scope in _scope.unsettled.copy():
         scope.give_up("the test has ended")
-    for key in _turns._keys.values():
-        key.taken_holds.clear()

@@ -18,7 +18,7 @@ def test_an_extension_that_fails_just_after_a_look_is_repeated_once(
     monkeypatch.setattr(_scope, "background", lambda: runner)
     body = {"workspace": "w", "key": "k", "amounts": {"tokens": 1}, "ttl_ms": 2_000}
     reserve = Call("reserve", "POST", (), body)
-    looks = _scope.Scope(Resender(60), Mock(), reserve, is_resumable=False)._keep(0)
+    looks = _scope.Scope(Resender(60), Mock(), reserve)._keep(0)
     unknown = Answer("unknown", "k", retry_after_ms=60_000)
     next(looks)
     next(looks)

@@ -3,7 +3,6 @@
 import asyncio
 import json
 import threading
-import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, suppress
 from datetime import UTC, datetime, timedelta
@@ -18,7 +17,6 @@ from script import (
     GONE,
     LOST,
     RELEASED,
-    REPORTED,
     Script,
     agree,
     refusal,
@@ -219,40 +217,6 @@ def test_a_report_that_had_no_answer_is_sent_again(reporting: Script) -> None:
         hold.use("tokens", 2)
         until(lambda: len({body["first_sent_at"] for body in reporting.bodies()[1:]}) > 1)
         reporting.outcomes = (agree,)
-
-
-@pytest.mark.parametrize(("used", "billed"), [(4, 10), (None, 9)])
-def test_a_resumed_hold_counts_on_from_what_was_reported(used: int | None, billed: int) -> None:
-    script = Script(ALLOWED | {"replayed": True}, REPORTED | {"amounts": {"tokens": 6}}, agree)
-    with script.client().reservation("w", NINE, key="k", owner="job") as hold:
-        if used:
-            hold.use("tokens", used)
-    assert (script.reports(final=False), script.reports(final=True)) == ([0], [billed])
-
-
-def test_a_resumed_holds_earlier_work_is_logged_with_its_time() -> None:
-    script = Script(ALLOWED | {"replayed": True}, REPORTED | {"amounts": {"tokens": 6}}, agree)
-    with script.client().reservation("w", NINE, key="k", owner="job") as hold:
-        assert lines_of(hold)[0] == ("report", 6, "2027", True)
-
-
-def test_a_resumed_hold_that_fails_keeps_what_was_reported() -> None:
-    script = Script(ALLOWED | {"replayed": True}, REPORTED | {"amounts": {"tokens": 6}}, agree)
-    with pytest.raises(KeyError), script.client().reservation("w", NINE, key="k", owner="job"):
-        raise KeyError
-    assert script.reports(final=True) == [6]
-
-
-def test_a_resumed_hold_whose_work_cannot_start_is_left_to_its_owner() -> None:
-    def slowly(_: object) -> object:
-        time.sleep(0.01)
-        return ALLOWED | {"replayed": True}
-
-    script = Script(slowly, REPORTED, refusal("forbidden"))
-    with script.client() as client:  # noqa: SIM117
-        with pytest.raises(Refused), client.reservation("w", NINE, ttl=0.01, owner="job"):
-            pytest.fail("the work ran")
-    assert script.reports(final=True) == []
 
 
 def test_a_record_without_an_answer_is_not_resent_once_the_hold_is_back() -> None:

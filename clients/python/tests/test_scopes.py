@@ -4,6 +4,7 @@ import json
 import threading
 import time
 import uuid
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext
 from types import SimpleNamespace
@@ -12,7 +13,7 @@ from typing import Any
 import httpx
 import pytest
 from script import ALLOWED, BUSY, GONE, UNKNOWN, URLS, agree, echo_of, refusal, table, until
-from tallyhall import Client, Refused, Unbilled, _resending, _scope, _tally
+from tallyhall import Client, Refused, Reservation, Unbilled, _resending, _scope, _tally
 from tallyhall._batching.window import MAX_BATCHES_PER_WORKSPACE
 
 NINE = {"tokens": 9}
@@ -68,11 +69,10 @@ class Node(httpx.MockTransport):
 
 
 class Steps:
-    def __init__(self, owner: str, timeout: str) -> None:
+    def __init__(self, timeout: str) -> None:
         self.node, self.passed = Node(), 0
         self._timeout = 2 if timeout == "short" else 60
         self._options: dict[str, Any] = {"key": str(uuid.uuid4()), "ttl": 600}
-        self._options["owner"] = {"none": None, "empty": ""}.get(owner, owner)
         self._client, self._scope, self._crowd = self._connect(), ExitStack(), ExitStack()
         self._awaited: list[str] = []
         self._threads, self._end = ThreadPoolExecutor(), self._scope.close
@@ -80,12 +80,24 @@ class Steps:
     def _connect(self) -> Client:
         return Client(URLS, timeout=self._timeout, transport=self.node)
 
+    def _droppable(self) -> Iterator[Reservation]:
+        with self._client.stream_reservation("w", NINE, **self._options) as hold:
+            yield hold
+
     def take(self, step: str) -> None:
         client = self._client
         match step.split():
             case ["open" | "open_plain" as how]:
                 scope = client.stream_reservation if how == "open" else client.reservation
                 self._hold = self._scope.enter_context(scope("w", NINE, **self._options))
+            case ["open_droppable"]:
+                self._hold = next(generator := self._droppable())
+                self._scope.callback(next, generator, None)
+            case ["stopped", amount]:
+                with pytest.raises(Refused, match="status='expired'"):
+                    self._hold.use("tokens", int(amount))
+            case ["extend", seconds]:
+                self._hold.extend(int(seconds))
             case ["refused", status]:
                 twin = client.stream_reservation("w", NINE, **self._options)
                 with pytest.raises(Refused, match=f"status='{status}'"), twin:
@@ -136,8 +148,8 @@ class Steps:
 
 @pytest.mark.parametrize("row", table("scopes.csv"), ids=lambda row: row[0])
 def test_the_table(row: list[str], monkeypatch: pytest.MonkeyPatch) -> None:
-    _, owner, timeout, script, bills = row
-    steps = Steps(owner, timeout)
+    _, timeout, script, bills = row
+    steps = Steps(timeout)
     clocks = SimpleNamespace(
         monotonic=lambda: time.monotonic() + steps.passed, time=lambda: time.time() + steps.passed
     )

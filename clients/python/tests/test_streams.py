@@ -2,11 +2,12 @@
 
 import asyncio
 import threading
-from collections.abc import AsyncIterator, Generator
+from collections.abc import AsyncIterator, Generator, Iterator
+from contextlib import contextmanager
 
 import pytest
 from script import ALLOWED, COMMITTED, Script, agree, until
-from tallyhall import _scope
+from tallyhall import Refused, Reservation, _scope
 
 NINE = {"tokens": 9}
 TTL = 0.3
@@ -14,7 +15,7 @@ TTL = 0.3
 
 @pytest.fixture
 def script(monkeypatch: pytest.MonkeyPatch) -> Script:
-    monkeypatch.setattr(_scope, "MIN_IDLE_SECONDS", 0)
+    monkeypatch.setattr(_scope, "UNREAD_SECONDS", 0)
     monkeypatch.setattr(_scope, "REPORT_SECONDS", 0.1)
     return Script(ALLOWED, agree)
 
@@ -23,60 +24,87 @@ def bills(script: Script) -> list[int]:
     return script.reports(final=True)
 
 
-# Settled when dropped, again when dropped a second time, and once more at the end.
-BILLS = [1, 3, 6]
+def outlast_the_patience(script: Script) -> None:
+    earlier = script.calls().count("extend")
+    until(lambda: script.calls().count("extend") > earlier + 6)
+    assert bills(script) == []
 
 
 @pytest.mark.parametrize("scope", ["reservation", "stream_reservation"])
-def test_an_abandoned_stream_is_billed_and_so_is_what_follows(script: Script, scope: str) -> None:
+def test_an_unread_generator_is_billed_and_stopped(script: Script, scope: str) -> None:
     client = script.client()
 
     def reply() -> Generator[None, None, None]:
         with getattr(client, scope)("w", NINE, key="dropped", ttl=TTL) as hold:
-            for amount in (1, 2):
-                hold.use("tokens", amount)
-                yield
-            hold.use("tokens", 3)
+            hold.use("tokens", 1)
+            outlast_the_patience(script)
+            yield
+            hold.use("tokens", 2)
 
-    stream = reply()
-    for count in (1, 2):
+    next(stream := reply())
+    until(lambda: all(each.key != "dropped" for each in _scope.unsettled.copy()))
+    assert bills(script) == [1]
+    with pytest.raises(Refused, match="must stop"):
         next(stream)
-        until(lambda: all(each.key != "dropped" for each in _scope.unsettled.copy()))
-        assert bills(script) == BILLS[:count]
-    assert list(stream) == []
-    assert bills(script) == BILLS
+    assert bills(script) == [1, 3]
 
 
-def test_an_abandoned_async_stream_is_billed_and_so_is_what_follows(script: Script) -> None:
+def test_an_async_generator_is_stopped_at_a_yield_but_not_at_an_await(script: Script) -> None:
     async def reply() -> AsyncIterator[None]:
         async with script.async_client().stream_reservation("w", NINE, key="k", ttl=TTL) as hold:
             hold.use("tokens", 1)
+            await asyncio.to_thread(outlast_the_patience, script)
             yield
-            await asyncio.to_thread(hold.use, "tokens", 2)
-            yield
-            hold.use("tokens", 3)
+            hold.use("tokens", 2)
 
     async def read() -> None:
-        count = 0
         async for _ in reply():
-            count += 1
-            await asyncio.to_thread(until, lambda n=count: len(bills(script)) == n)  # type: ignore[misc]
+            await asyncio.to_thread(until, lambda: bills(script) == [1])
 
-    asyncio.run(read())
-    assert bills(script) == BILLS
+    with pytest.raises(Refused, match="must stop"):
+        asyncio.run(read())
+    assert bills(script) == [1, 3]
 
 
-@pytest.mark.parametrize("announces", [True, False])
-def test_silence_keeps_the_hold_if_it_was_announced_or_nothing_was_counted(
-    script: Script, announces: bool
-) -> None:
-    with script.client().reservation("w", NINE, key="k", ttl=TTL) as hold:
-        if announces:
-            hold.extend(600)
-            hold.use("tokens", 9)
-        until(lambda: script.calls().count("extend") > 6)
-        assert bills(script) == []
-    assert bills(script) == [9]
+def test_a_scope_in_a_context_manager_belongs_to_the_block_that_uses_it(script: Script) -> None:
+    @contextmanager
+    def metered() -> Iterator[Reservation]:
+        with script.client().stream_reservation("w", NINE, ttl=TTL) as hold:
+            yield hold
+
+    def reply() -> Iterator[None]:
+        with metered() as hold:
+            hold.use("tokens", 1)
+            outlast_the_patience(script)
+            yield
+
+    for _ in reply():
+        until(lambda: bills(script) == [1])
+
+
+@pytest.mark.parametrize("excuse", ["a pause was announced", "it costs its hold", "it has no work"])
+def test_an_unread_generator_keeps_its_hold(script: Script, excuse: str) -> None:
+    def reply() -> Iterator[None]:
+        with script.client().reservation("w", NINE, key="k", ttl=TTL) as hold:
+            if excuse == "a pause was announced":
+                hold.extend(600)
+                hold.use("tokens", 1)
+            elif excuse == "it has no work":
+                hold.use("tokens", 0)
+            yield
+
+    for _ in reply():
+        outlast_the_patience(script)
+
+
+def test_a_generator_that_loses_its_last_reference_ends_at_once(script: Script) -> None:
+    def reply() -> Iterator[None]:
+        with script.client().stream_reservation("w", NINE, ttl=600) as hold:
+            hold.use("tokens", 1)
+            yield
+
+    next(reply())
+    until(lambda: bills(script) == [1])
 
 
 def test_a_generator_can_be_collected_on_a_thread_that_its_bill_needs() -> None:

@@ -30,7 +30,7 @@ export class Client extends Calls {
    * Reserves, runs the work, and settles as `Reservation` describes. Throws `RefusedError` without
    * running the work unless the hold is open, and after it if the work could not be billed.
    *
-   * Of several calls with one `key`, only one runs its work. To resume a hold, give its `owner`.
+   * Of several calls with one `key`, only one runs its work.
    */
   async withReservation<T>(
     workspace: string,
@@ -44,10 +44,15 @@ export class Client extends Calls {
     }
     const { signal, ...rest } = flatten(options);
     signal?.throwIfAborted();
-    const { key } = rest;
-    if (typeof key === "string" && key.startsWith(RECORD_PREFIX)) {
-      const message = `a scope's key cannot begin with ${RECORD_PREFIX}`;
+    const { key = "" } = rest;
+    const refuse = (message: string) => {
       throw new RefusedError("nothing was reserved", { status: "invalid", message, key });
+    };
+    if (typeof key === "string" && key.startsWith(RECORD_PREFIX)) {
+      refuse(`a scope's key cannot begin with ${RECORD_PREFIX}`);
+    }
+    if ("owner" in rest && rest.owner) {
+      refuse("a scope takes no owner, since it never resumes a hold; give each try a new key");
     }
     return new Scope(this.#resender, workspace, amounts, rest).run(amounts, work, signal);
   }

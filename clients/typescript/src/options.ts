@@ -61,8 +61,8 @@ export interface ReserveOptions extends ChargeOptions {
   owner?: string;
 }
 
-export interface ScopeOptions extends Omit<ReserveOptions, "finishOnly"> {
-  /** If it aborts before the work starts, its reason is thrown. A hold without a given `owner` is released. */
+export interface ScopeOptions extends Omit<ReserveOptions, "finishOnly" | "owner"> {
+  /** If it aborts before the work starts, its reason is thrown. Any hold is released. */
   signal?: AbortSignal;
 }
 

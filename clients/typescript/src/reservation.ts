@@ -17,12 +17,14 @@ export class RefusedError extends Error {
 
 /**
  * An open hold, which extends itself and reports what `use` adds up. Without `use`, work that
- * succeeded is billed the whole hold, and work that threw nothing. Work that has counted and then
- * falls silent for a minute, or its time to live if longer, gives up its hold.
+ * succeeded is billed the whole hold, and work that threw nothing. Work that counts is stopped if it
+ * does not call `use` for 15 minutes, or its time to live if that is longer.
  */
 export interface Reservation {
   readonly key: string;
   readonly expiresAt: Date;
+  /** Aborts when the work must stop, because it was silent for too long. Pass it to `fetch`. */
+  readonly signal: AbortSignal;
   /** Names the period of the last bill: the hold's admission, unless the work outlasted it. */
   readonly decidedAt: Date;
   /** After the work: lines of JSON, to keep for `tallyhall restore --work`. */
@@ -31,7 +33,10 @@ export interface Reservation {
   readonly settlement?: Settled;
   /** With `includeUsage`: as read after the reserve, and then after the settlement. */
   readonly usage?: Usage[];
-  /** Adds to the bill. The total is reported within a second, if the event loop gets a turn. */
+  /**
+   * Adds to the bill. The total is reported within a second, if the event loop gets a turn. Once
+   * `signal` has aborted, it throws `RefusedError` after adding.
+   */
   use(meter: string, amount: number): void;
   /** Keeps the hold for at least `ttlMs` from now, or throws `RefusedError`. */
   extend(ttlMs: number): Promise<void>;

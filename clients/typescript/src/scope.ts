@@ -7,13 +7,15 @@ import { resendInRounds } from "./resend-round.js";
 import type { Resender } from "./resender.js";
 import { RefusedError, type Reservation, type Settled, type Work } from "./reservation.js";
 import { unlessAborted, unrefTimer } from "./runtime.js";
-import { billedBy, detailsOf, ScopeLog } from "./scope-log.js";
+import { detailsOf, ScopeLog } from "./scope-log.js";
 import { beyond, recordKey, Tally, wasReleased, withoutMeter } from "./tally.js";
-import { Turn } from "./turn.js";
 import { type Bill, logUnbilled, sumOf, unsettled } from "./unbilled.js";
 
-/** Work that has counted and then falls silent for this long, or a time to live, is abandoned. */
-const MIN_IDLE_MS = 60_000;
+/**
+ * Work that counts is stopped once it is silent for this long, or a time to live. A promise that
+ * will never settle cannot be told from one that waits for a model, so this is as long as one may need.
+ */
+const SILENCE_MS = 900_000;
 /** A kill may lose a second of work, of which some is slack for a copy, a late timer and the way. */
 const REPORT_MS = 700;
 /** While this many reserves in doubt are followed up, the hold of a further one is left to expire. */
@@ -36,8 +38,7 @@ export class Scope implements Reservation {
   readonly #tally: Tally;
   readonly #options: ReserveOptions;
   readonly #ttlMs: number;
-  /** Only a scope that was given its owner can meet another under one hold. */
-  readonly #turn?: Turn;
+  readonly #stop = new AbortController();
   #isGone = false;
   #timer?: ReturnType<typeof setTimeout>;
   #reported: Amounts;
@@ -54,15 +55,19 @@ export class Scope implements Reservation {
     amounts: Amounts,
     options: ReserveOptions,
   ) {
-    const { owner: given = "", firstSentAt = new Date(), ttlMs = 60_000 } = options;
-    const owner = given === "" ? crypto.randomUUID() : given;
+    const { firstSentAt = new Date(), ttlMs = 60_000 } = options;
+    // The cluster bills a hold's highest total, so no other scope may ever get this one.
+    const owner = crypto.randomUUID();
     this.key = options.key ?? newKey(options.subject);
     this.#options = { ...options, key: this.key, owner, firstSentAt };
     this.#ttlMs = ttlMs;
-    this.#turn = given ? new Turn(workspace, this.key) : undefined;
     this.#log = new ScopeLog(workspace, this.key, flatten(Object(amounts)), detailsOf(options));
     this.#tally = new Tally(this.#log);
     this.#reported = this.#tally.totals;
+  }
+
+  get signal(): AbortSignal {
+    return this.#stop.signal;
   }
 
   get expiresAt(): Date {
@@ -96,6 +101,7 @@ export class Scope implements Reservation {
     }
     [this.#tally.totals, this.#tally.counts] = [{ ...totals, [meter]: total }, true];
     this.#stillWorking();
+    this.signal.throwIfAborted();
   }
 
   async extend(ttlMs: number): Promise<void> {
@@ -114,20 +120,7 @@ export class Scope implements Reservation {
         const problem = reserved.allowed ? "the hold has already ended" : "nothing was reserved";
         throw new RefusedError(problem, reserved);
       }
-      if (this.#turn?.take(this.#log.admittedAt) === false) {
-        const message =
-          "another scope of this process works under this hold, or has yet to settle it";
-        const refusal = {
-          status: "conflict",
-          hold: "open",
-          allowed: false,
-          message,
-          key: this.key,
-        };
-        throw new RefusedError("nothing was reserved", refusal as Decision);
-      }
     } catch (failure) {
-      this.#turn?.end(true);
       reserving.then((answer) => this.#leaveUnused(answer)).catch(() => unsettled.delete(this));
       throw failure;
     }
@@ -188,12 +181,6 @@ export class Scope implements Reservation {
     let sentAt = performance.now();
     let answer = await this.#calls().reserve(this.#log.workspace, amounts, this.#options);
     this.usage = answer.usage;
-    if (isOpen(answer) && answer.replayed && this.#turn) {
-      const earlier = await this.#report(this.#reported);
-      this.#reported = { ...this.#reported, ...billedBy(earlier) };
-      this.#tally.totals = this.#tally.covered = this.#tally.sent = this.#reported;
-      answer = asOf(answer, earlier);
-    }
     // The hold may have expired while its answer was on the way.
     const isLate = () => performance.now() - sentAt >= (this.#ttlMs * 2) / 3;
     for (let tries = 0; tries < MAX_CONFIRMATIONS && isOpen(answer) && isLate(); tries++) {
@@ -204,14 +191,11 @@ export class Scope implements Reservation {
     return answer;
   }
 
-  /** The caller's next try, as the same owner, may already be working under the hold. */
   #leaveUnused(reserved: Decision): Promise<void> {
-    if (!this.#turn) {
-      if (reserved.status === "unknown" && followingUp.size < MAX_FOLLOW_UPS) {
-        followingUp.add(this);
-      }
-      this.#tally.covered = isOpen(reserved) ? undefined : this.#tally.totals;
+    if (reserved.status === "unknown" && followingUp.size < MAX_FOLLOW_UPS) {
+      followingUp.add(this);
     }
+    this.#tally.covered = isOpen(reserved) ? undefined : this.#tally.totals;
     return this.#end(false, this.#ttlMs);
   }
 
@@ -246,7 +230,7 @@ export class Scope implements Reservation {
   /** The work is not abandoned, nor will it be within `forMs`. */
   #stillWorking(forMs = 0): void {
     const now = performance.now();
-    this.#idleAt = Math.max(this.#idleAt, now + Math.max(forMs, this.#ttlMs, MIN_IDLE_MS));
+    this.#idleAt = Math.max(this.#idleAt, now + Math.max(forMs, this.#ttlMs, SILENCE_MS));
     if (!this.#timer) {
       this.#lookAt(Math.min(now + REPORT_MS, this.#extendAt));
     }
@@ -262,8 +246,11 @@ export class Scope implements Reservation {
   /** Reports and extends. Abandoned work keeps no timer, so that it can be collected. */
   async #look(): Promise<void> {
     const [{ counts, totals }, now] = [this.#tally, performance.now()];
-    if (counts && now >= this.#idleAt) {
+    if (this.signal.aborted || (counts && now >= this.#idleAt)) {
       [this.#timer, this.#extendAt] = [undefined, Number.POSITIVE_INFINITY];
+      const message = "it counted nothing for too long; all that it counted is billed";
+      const answer = { status: "expired", message, key: this.key } as Extension;
+      this.#stop.abort(new RefusedError("the work must stop", answer));
       return this.#settleOrResend();
     }
     if (sumOf(beyond(totals, this.#reported)) === 0 || !this.#tally.billsAtOnce()) {
@@ -332,7 +319,7 @@ export class Scope implements Reservation {
     return calls.extend(this.#log.workspace, this.key, this.#ttlMs);
   }
 
-  #report(totals: Amounts, calls = this.#calls()): Promise<Settled> {
+  #report(totals: Amounts, calls: Calls): Promise<Settled> {
     const options = { ttlMs: this.#ttlMs };
     return calls.report(this.#log.workspace, this.key, totals, options);
   }
@@ -384,7 +371,6 @@ export class Scope implements Reservation {
       this.#log.lines.set(bill.key, this.#log.unanswered(bill));
     }
     this.delayed = undefined;
-    this.#turn?.end(isBilled(answer));
     this.settlement = isUndecided(answer) ? { ...answer, status: "unknown" } : answer;
     this.usage = answer.usage;
     const lost = this.#tally.conclude(totals, answer);
@@ -400,9 +386,9 @@ function isOpen(reserved: Decision): boolean {
   return reserved.status === "allowed" && reserved.hold === "open";
 }
 
-function asOf(reserved: Decision, later: Extension | Settled): Decision {
-  if (later.status === "reported" || later.status === "expired") {
-    return { ...reserved, hold: "hold" in later ? later.hold : "expired" } as Decision;
+function asOf(reserved: Decision, later: Extension): Decision {
+  if (later.status === "expired") {
+    return { ...reserved, hold: "expired" } as Decision;
   }
   // `busy` would say that nothing is held.
   const status = isUndecided(later) ? "unknown" : later.status;

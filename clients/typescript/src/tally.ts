@@ -48,9 +48,9 @@ export class Tally {
 
   end(succeeded: boolean): void {
     if (succeeded && !this.counts) {
-      this.totals = highest(this.log.reserved, this.totals);
+      this.totals = this.log.reserved;
     }
-    this.releases = !succeeded && !this.counts && sumOf(this.totals) === 0;
+    this.releases = !succeeded && !this.counts;
     this.hasEnded = true;
   }
 

@@ -3,18 +3,7 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { test } from "node:test";
 import { recordKey, UnbilledError } from "tallyhall";
-import {
-  ALLOWED,
-  agree,
-  BUSY,
-  COMMITTED,
-  GONE,
-  LOST,
-  REPORTED,
-  refusal,
-  scripted,
-  until,
-} from "./script.js";
+import { ALLOWED, agree, BUSY, COMMITTED, GONE, LOST, refusal, scripted, until } from "./script.js";
 
 const NINE = { tokens: 9 };
 const isUnknown = (error) => error.answer.status === "unknown";
@@ -132,15 +121,16 @@ function withClock(t) {
 }
 
 for (const scope of ["withReservation", "withStreamReservation"]) {
-  test(`work abandoned in ${scope} is billed, and so is what follows`, async (t) => {
+  test(`work abandoned in ${scope} is billed and stopped, and what follows is billed too`, async (t) => {
     const { client, bills, pass } = withClock(t);
     await client[scope]("w", NINE, { key: "k", ttlMs: 30 }, async (hold) => {
-      for (const amount of [1, 2]) {
-        hold.use("tokens", amount);
-        pass(60_000);
-        await until(() => bills().length === amount);
-      }
-      hold.use("tokens", 3);
+      hold.use("tokens", 1);
+      pass(900_000);
+      await until(() => bills().length === 1);
+      assert.equal(hold.signal.reason.answer.status, "expired");
+      assert.throws(() => hold.use("tokens", 2), /must stop/);
+      await until(() => bills().length === 2);
+      assert.throws(() => hold.use("tokens", 3), /must stop/);
     });
     assert.deepEqual(bills(), [1, 3, 6]);
   });
@@ -149,14 +139,14 @@ for (const scope of ["withReservation", "withStreamReservation"]) {
 test("silence keeps the hold if it was announced, or nothing was counted", async (t) => {
   const { sent, client, bills, pass } = withClock(t);
   const staysOpen = async () => {
-    pass(300_000);
+    pass(1_000_000);
     const before = sent.length;
     await until(() => sent.length > before + 2);
     assert.deepEqual(bills(), []);
   };
   await client.withReservation("w", NINE, { key: "k", ttlMs: 30 }, async (hold) => {
     await staysOpen();
-    await hold.extend(600_000);
+    await hold.extend(2_000_000);
     useFour(hold);
     await staysOpen();
   });
@@ -193,18 +183,11 @@ test("totals are reported once each time they change", async () => {
   );
 });
 
-for (const [name, work, billed] of [
-  ["counts on from what was reported", useFour, 10],
-  ["that does not count costs the whole hold", () => {}, 9],
-  ["that fails keeps what was reported", assert.fail, 6],
-]) {
-  test(`a resumed hold ${name}`, async () => {
-    const earlier = { ...REPORTED, amounts: { tokens: 6 } };
-    const { client, reports } = scripted(60_000, { ...ALLOWED, replayed: true }, earlier, agree);
-    await client.withReservation("w", NINE, { key: "k", owner: "job" }, work).catch(() => {});
-    assert.deepEqual([reports(false), reports(true)], [[0], [billed]]);
-  });
-}
+test("a scope takes no owner", async () => {
+  const { sent, client } = scripted(60_000, ALLOWED);
+  await assert.rejects(client.withReservation("w", NINE, { owner: "job" }, useFour), /no owner/);
+  assert.deepEqual(sent, []);
+});
 
 async function goOnAfterClosing(client, check = () => {}) {
   return client.withReservation("w", NINE, { key: "k" }, async (hold) => {

@@ -83,7 +83,7 @@ const statusOf = (scope) =>
     (error) => error.answer?.status ?? error,
   );
 
-for (const [name, owner, timeout, script, bills] of table("scopes.csv")) {
+for (const [name, timeout, script, bills] of table("scopes.csv")) {
   test(name, async (t) => {
     t.mock.method(console, "error", () => {});
     let passedMs = 0;
@@ -94,7 +94,7 @@ for (const [name, owner, timeout, script, bills] of table("scopes.csv")) {
     }
     const node = new Node();
     const connect = () => clientWithNodesFetch(URLS, timeout === "short" ? 2_000 : 1e9, node.fetch);
-    const options = { key: name, owner: owner === "none" ? undefined : owner.replace("empty", "") };
+    const options = { key: name };
     const [crowd, awaited] = [[], []];
     let [client, scope] = [connect()];
     const open = (method) => async () => {
@@ -102,6 +102,12 @@ for (const [name, owner, timeout, script, bills] of table("scopes.csv")) {
     };
     const steps = {
       open: open("withStreamReservation"),
+      open_droppable: open("withStreamReservation"),
+      stopped: (amount) => {
+        assert.ok(scope.hold.signal.aborted);
+        assert.throws(() => steps.use(amount), /"status":"expired"/);
+      },
+      extend: (seconds) => scope.hold.extend(seconds * 1_000),
       open_plain: open("withReservation"),
       refused: async (status) => {
         const twin = client.withStreamReservation("w", NINE, options, () => assert.fail("it ran"));

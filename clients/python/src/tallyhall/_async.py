@@ -52,7 +52,6 @@ class AsyncClient(BaseClient[Awaited]):
         *,
         ttl: float = 60,
         key: str | None = None,
-        owner: str | None = None,
         subject: str | None = None,
         member: str | None = None,
         labels: Labels | None = None,
@@ -60,7 +59,7 @@ class AsyncClient(BaseClient[Awaited]):
     ) -> AsyncIterator[AsyncReservation]:
         """Holds budget for a block. Raises `Refused` unless the hold is open, or is not settled.
 
-        Of several blocks with one `key`, only one runs. To resume a hold, give its `owner`.
+        Of several blocks with one `key`, only one runs.
         """
         options = {
             "ttl": ttl,
@@ -72,7 +71,7 @@ class AsyncClient(BaseClient[Awaited]):
         }
         # Running reports bypass the event loop, which the work may block. A transport needs it.
         sender = self._sender() if self._transport else self._blocking_sender()
-        scope = self._new_scope(sender.add, workspace, amounts, owner, **options)
+        scope = self._new_scope(sender.add, workspace, amounts, **options)
         scope.needs_loop = self._transport is not None
         hold = AsyncReservation(self, scope)
         async with self._loop_kept_for(scope) if scope.needs_loop else nullcontext():
@@ -97,7 +96,6 @@ class AsyncClient(BaseClient[Awaited]):
         *,
         ttl: float = 60,
         key: str | None = None,
-        owner: str | None = None,
         subject: str | None = None,
         member: str | None = None,
         labels: Labels | None = None,
@@ -109,7 +107,6 @@ class AsyncClient(BaseClient[Awaited]):
             amounts,
             ttl=ttl,
             key=key,
-            owner=owner,
             subject=subject,
             member=member,
             labels=labels,

@@ -54,7 +54,10 @@ class _Hold(Generic[Result]):
         return self._scope.usage
 
     def use(self, meter: str, amount: int) -> None:
-        """Adds to the bill. The total is reported within a second, in the background."""
+        """Adds to the bill. The total is reported within a second, in the background.
+
+        If the scope has been stopped, it raises `Refused` after adding.
+        """
         scope, tally = self._scope, self._scope.tally
         if scope.pid != os.getpid():
             raise RuntimeError("the reservation belongs to the process that made it")
@@ -70,6 +73,9 @@ class _Hold(Generic[Result]):
             scope.still_working()
             tally.totals, tally.counts = {**tally.totals, meter: total}, True
         _exit.after_use(scope, amount)
+        if scope.is_stopped:
+            why = "nobody read from its generator for too long; all that it counted is billed"
+            raise Refused("the work must stop", Answer("expired", self.key, why))
         # A green thread that only computes would keep the reports from being sent.
         if are_green() and time.monotonic() > self._yield_at:
             time.sleep(0.001)
@@ -96,8 +102,7 @@ class Reservation(_Hold[Answer]):
     """An open hold, which extends itself and reports what `use` adds up.
 
     Without `use`, a block that succeeded is billed the whole hold, and one that raised nothing.
-    A block that has counted and then falls silent for a minute, or its time to live if longer,
-    gives up its hold. If it goes on after all, the rest is still billed.
+    A block that counts is stopped if it is in a generator that nobody reads any more.
     """
 
     def extend(self, ttl: float) -> None:

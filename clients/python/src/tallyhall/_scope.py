@@ -16,14 +16,15 @@ from typing import Any
 from tallyhall._answers import UNDECIDED, Amounts, Answer, Bill, Refused, Usage
 from tallyhall._call import Call
 from tallyhall._calls import BUILD
+from tallyhall._generators import awaits_reader, enclosing_generator
 from tallyhall._resending import Resender, Steps
 from tallyhall._runner import Send, background
 from tallyhall._scope_log import DETAILS, ScopeLog
 from tallyhall._tally import Tally, was_released
-from tallyhall._turns import Turn
 
-# Work that has counted and then falls silent for this long, or a time to live, is abandoned.
-MIN_IDLE_SECONDS = 60.0
+# A generator that nobody reads for this long, or a time to live, is stopped. Until it has counted
+# something, a slow reader cannot be told from none, so it gets as long as a model may need.
+UNREAD_SECONDS, UNREAD_SECONDS_WITHOUT_WORK = 60.0, 900.0
 # A kill may lose a second of work, of which some is slack for a copy, a late timer and the way.
 REPORT_SECONDS = 0.7
 LOG = logging.getLogger("tallyhall")
@@ -40,8 +41,8 @@ _following_up: set["Scope"] = set()
 
 
 class Scope:
-    def __init__(self, resender: Resender, send: Send, reserve: Call, *, is_resumable: bool):
-        """`send` serves the steps that run in the background. With an owner, it `is_resumable`."""
+    def __init__(self, resender: Resender, send: Send, reserve: Call):
+        """`send` serves the steps that run in the background."""
         self.resender, self.send, self.pid = resender, send, os.getpid()
         self.workspace, self.key = reserve.body["workspace"], reserve.body["key"]
         details = {name: reserve.body[name] for name in DETAILS if name in reserve.body}
@@ -54,15 +55,15 @@ class Scope:
         self.unbilled: list[Bill] = []
         # The bills that are being resent, as they were logged.
         self.delayed: list[Bill] = []
-        self.needs_loop = self._is_kept = self._is_gone = False
-        self._reserve, self._ttl = reserve, reserve.body["ttl_ms"] / 1000
+        self.needs_loop = self.is_stopped = self._is_kept = self._is_gone = False
+        self._reserve, self._ttl = reserve, float(reserve.body["ttl_ms"]) / 1000
         # A silent node must leave time to ask another before the hold expires.
         self._extension_seconds = max(self._ttl / 3, _MIN_EXTENSION_SECONDS)
-        self._turn = Turn(self.workspace, self.key) if is_resumable else None
-        # Asks whether a reserve in doubt made a hold. An owner's next try may be using that.
-        self._follow_up = None if is_resumable else reserve
+        self._generator = enclosing_generator()
+        # Asks whether a reserve in doubt made a hold.
+        self._follow_up: Call | None = reserve
         self._reported = self.tally.totals
-        self._extend_at = self._idle_at = 0.0
+        self._extend_at = self._ran_at = self._kept_until = 0.0
         # When the newest running report or extension left, until it ends.
         self._asked_at: float | None = None
         # Whether the last look would have extended the hold, but for that call.
@@ -73,12 +74,6 @@ class Scope:
         unsettled.add(self)
         sent = time.monotonic()
         answer = yield from self._ask(self._reserve)
-        if _is_open(answer) and answer.replayed and self._turn:
-            earlier = yield from self._ask(self._report(self.tally.totals))
-            self._reported = {**self._reported, **earlier.amounts}
-            with self.lock:
-                self.tally.totals = self.tally.covered = self.tally.sent = self._reported
-            answer = _as_of(answer, earlier)
         for _ in range(_MAX_CONFIRMATIONS):
             if not _is_open(answer) or time.monotonic() - sent < self._ttl * 2 / 3:
                 break
@@ -90,17 +85,14 @@ class Scope:
         if not _is_open(answer):
             problem = "the hold has already ended" if answer.allowed else "nothing was reserved"
             raise Refused(problem, answer)
-        if self._turn and not self._turn.take(answer.decided_at):
-            taken = "another scope of this process works under this hold, or has yet to settle it"
-            raise Refused("nothing was reserved", Answer("conflict", self.key, taken, hold="open"))
         self.tally.covered, self.usage, self._extend_at = None, answer.usage, sent + self._ttl / 3
         self.still_working()
 
     def still_working(self, seconds: float = 0) -> None:
         """The work is not abandoned, nor will it be within these seconds."""
         with self.lock:
-            idle_at = time.monotonic() + max(seconds, self._ttl, MIN_IDLE_SECONDS)
-            self._idle_at = max(self._idle_at, idle_at)
+            self._ran_at = time.monotonic()
+            self._kept_until = max(self._kept_until, self._ran_at + max(seconds, self._ttl))
             if not self._is_kept:
                 unsettled.add(self)
                 look_at = min(time.monotonic() + REPORT_SECONDS, self._extend_at)
@@ -111,8 +103,7 @@ class Scope:
         with self.lock:
             self.tally.end(succeeded=succeeded)
             unsettled.add(self)
-            if self._turn and not self._turn.is_taken:
-                self._turn.end(is_settled=True)
+            self._generator = None
             if len(_following_up) >= _MAX_FOLLOW_UPS:
                 self._follow_up = None
             elif self._follow_up:
@@ -182,19 +173,30 @@ class Scope:
                 break
             now = time.monotonic()
             with self.lock:
-                is_idle = tally.counts and now >= self._idle_at
-                bills = is_idle or (tally.totals != self._reported and tally.bills_at_once())
+                self.is_stopped = self.is_stopped or self._is_abandoned(now)
+                has_news = tally.totals != self._reported
+                bills = self.is_stopped or (has_news and tally.bills_at_once())
                 if not bills:
                     self._report_or_extend(now)
             if bills:
                 yield from self._resend()
                 with self.lock:
-                    self._is_kept, self._extend_at = self._idle_at > now, math.inf
+                    self._is_kept = not self.is_stopped or self._ran_at > now
+                    self._extend_at = math.inf
                     if not self._is_kept:
                         return self._leave_if_settled()
             extend_at = self._extend_at if self._extend_at > now else now + self._ttl / 3
             look_at = min(now + REPORT_SECONDS, extend_at)
         yield from self._extend_until_settled()
+
+    def _is_abandoned(self, now: float) -> bool:
+        if not (self.tally.counts and self._generator and awaits_reader(self._generator)):
+            self._ran_at = now
+            return False
+        patience = (
+            UNREAD_SECONDS if any(self.tally.totals.values()) else UNREAD_SECONDS_WITHOUT_WORK
+        )
+        return now >= max(self._kept_until, self._ran_at + max(patience, self._ttl))
 
     def _extend_until_settled(self) -> Steps[None]:
         """The final report may wait at a silent node for longer than the hold has left."""
@@ -306,8 +308,6 @@ class Scope:
                 bill = self.tally.bill(totals)
                 self.log.lines[bill.key] = self.log.unanswered(bill)
         self.delayed, self.settlement, self.usage = [], answer, answer.usage
-        if self._turn:
-            self._turn.end(is_settled=bool(answer))
         if lost := self.tally.conclude(totals, answer):
             self.unbilled.append(lost)
             cause = "a meter had lost its limit" if answer else repr(answer)
@@ -321,6 +321,6 @@ def _is_open(reserved: Answer) -> bool:
 
 def _as_of(reserved: Answer, later: Answer) -> Answer:
     if later or later.status == "expired":
-        return replace(reserved, hold=later.hold or ("open" if later else "expired"))
+        return replace(reserved, hold="open" if later else "expired")
     # `busy` would say that nothing is held.
     return replace(later, status="unknown") if later.status in UNDECIDED else later

@@ -50,8 +50,8 @@ class Tally:
 
     def end(self, *, succeeded: bool) -> None:
         if succeeded and not self.counts:
-            self.totals = {m: max(n, self._log.reserved[m]) for m, n in self.totals.items()}
-        self.releases = not (succeeded or self.counts or any(self.totals.values()))
+            self.totals = dict(self._log.reserved)
+        self.releases = not (succeeded or self.counts)
         self.has_ended = True
 
     def is_due(self, totals: Amounts) -> bool:

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import java.util.List;
@@ -23,11 +22,6 @@ final class HoldKeeper {
 
   private static final long MIN_EXTENSION_GAP_MS = 250;
 
-  private static final Answer TAKEN =
-      new Answer.Conflict(
-          "another scope of this process works under this hold, or has yet to settle it",
-          HoldState.OPEN);
-
   /** A running report or an extension. */
   private record Asked(Amounts totals, long atMs) {}
 
@@ -36,8 +30,8 @@ final class HoldKeeper {
   final ScopeLog log;
   final WorkBiller biller;
   final CompletableFuture<Decision> reserved = new CompletableFuture<>();
+  final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final TallyhallClient client;
-  private final @Nullable Turn turn;
   private final HoldOpener opener;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
 
@@ -50,16 +44,16 @@ final class HoldKeeper {
   private Amounts reported;
   private long extendAtMs = Long.MAX_VALUE;
   private long abandonedAtMs = Long.MIN_VALUE;
+  private volatile boolean isAbandoned;
   private boolean resting;
 
-  HoldKeeper(TallyhallClient client, Decide reserve, boolean ownerGiven, boolean withUsage) {
-    turn = ownerGiven ? new Turn(reserve) : null;
+  HoldKeeper(TallyhallClient client, Decide reserve, boolean withUsage) {
     this.client = client;
     this.reserve = reserve;
     tally = new WorkTally(reserve.amounts());
-    opener = new HoldOpener(client, reserve, tally);
+    opener = new HoldOpener(client, reserve);
     log = new ScopeLog(reserve);
-    biller = new WorkBiller(client, reserve, tally, log, withUsage, turn);
+    biller = new WorkBiller(client, reserve, tally, log, withUsage);
     reported = tally.totals();
   }
 
@@ -67,7 +61,7 @@ final class HoldKeeper {
     long sentMs = nowMs();
     client
         .reserveForHold(reserve)
-        .thenCompose(decision -> opener.confirm(decision, sentMs, turn != null, 0))
+        .thenCompose(decision -> opener.confirm(decision, sentMs, 0))
         .thenCompose(decision -> begin(decision, sentMs))
         .thenCompose(
             decision -> {
@@ -78,28 +72,9 @@ final class HoldKeeper {
         .thenRun(() -> opened.complete(null));
   }
 
-  /** The reserve's answer, unless another scope has its hold. */
-  Decision takeTurn(Decision reserved) {
-    boolean isTaken =
-        turn != null
-            && reserved.holdIsOpen()
-            && reserved.answer() instanceof Answer.Allowed allowed
-            && !turn.take(allowed.decidedAtMs());
-    return isTaken ? new Decision(reserve.key(), TAKEN, null) : reserved;
-  }
-
-  /** The work will not run. If it has an owner, another try may be working under the hold. */
-  void leaveUnused() {
-    if (turn != null) {
-      biller.leaveHoldIf(true);
-      turn.end(true);
-    }
-    end(false);
-  }
-
-  /** Whoever gave an owner may try again as that owner, and must find the hold still there. */
+  /** Learns whether a reserve in doubt made a hold, so that it can be released. */
   private CompletableFuture<Decision> followUp(Decision decision) {
-    boolean inDoubt = turn == null && decision.status() == Status.UNKNOWN;
+    boolean inDoubt = decision.status() == Status.UNKNOWN;
     if (!inDoubt || client.scopes.closing || !client.scopes.followUps.tryAcquire()) {
       return completedFuture(decision);
     }
@@ -117,11 +92,21 @@ final class HoldKeeper {
     if (amount > 0 && client.scopes.billsEachUse) {
       client.scopes.bill(List.of(this));
     }
+    if (isAbandoned) {
+      throw new RefusedException(
+          "the work must stop, since it counted nothing for too long; all that it counted is billed",
+          new Decision(reserve.key(), new Answer.Closed(Status.EXPIRED, false), null));
+    }
+  }
+
+  /** Work that has a thread to itself cannot be dropped, however long it is silent. */
+  synchronized void neverAbandon() {
+    abandonedAtMs = Long.MAX_VALUE;
   }
 
   /** Work that has counted is abandoned once it is silent for longer than any of these times. */
   synchronized void stillWorking(long forMs) {
-    long patienceMs = Math.max(forMs, Math.max(reserve.ttlMs(), client.clock.minIdleMs()));
+    long patienceMs = Math.max(forMs, Math.max(reserve.ttlMs(), client.clock.silenceMs()));
     abandonedAtMs = Math.max(abandonedAtMs, nowMs() + patienceMs);
   }
 
@@ -146,7 +131,6 @@ final class HoldKeeper {
   /** The read of usage may take a third of the time to live, and must not delay an extension. */
   private synchronized CompletableFuture<Decision> begin(Decision decision, long sentMs) {
     log.answered(reserve, decision);
-    biller.key.sent(tally.totals());
     if (decision.holdIsOpen()) {
       extendAtMs = sentMs + reserve.ttlMs() / 3;
       lookBy(nowMs() + LOOK_MS);
@@ -160,7 +144,13 @@ final class HoldKeeper {
     boolean changed = !totals.equals(reported);
     if (nextLook == null) {
       return;
-    } else if ((tally.counts() && nowMs >= abandonedAtMs) || (changed && biller.billsAtOnce())) {
+    } else if (isAbandoned || (tally.counts() && nowMs >= abandonedAtMs)) {
+      isAbandoned = true;
+      billNow();
+      // The caller's callbacks must not run under this lock.
+      client.thread.after(0, () -> stopped.complete(null));
+      return;
+    } else if (changed && biller.billsAtOnce()) {
       billNow();
       return;
     }

@@ -9,31 +9,27 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a scope has an open hold. */
-record HoldOpener(TallyhallClient client, Decide reserve, WorkTally tally) {
+record HoldOpener(TallyhallClient client, Decide reserve) {
   /** If these are all slow, the time to live is shorter than a round trip. */
   private static final int MAX_CONFIRMATIONS = 3;
 
-  /** A hold may have expired while its answer was on the way, and a resumed one may have work. */
-  CompletableFuture<Decision> confirm(
-      Decision decision, long sentMs, boolean mayResume, int tries) {
+  /** A hold may have expired while its answer was on the way. */
+  CompletableFuture<Decision> confirm(Decision decision, long sentMs, int tries) {
     long nowMs = client.clock.nowMs();
-    boolean resumes = mayResume && decision.answer() instanceof Answer.Allowed it && it.replayed();
     boolean slow = nowMs - sentMs >= reserve.ttlMs() * 2 / 3 && tries < MAX_CONFIRMATIONS;
-    if (!decision.holdIsOpen() || !(slow || resumes)) {
+    if (!decision.holdIsOpen() || !slow) {
       return completedFuture(decision);
     }
     return client
-        .decideForHold(keepOpen(resumes ? tally.totals() : null))
+        .decideForHold(keepOpen(null))
         .thenCompose(
             check -> {
-              if (check.answer() instanceof Answer.Reported earlier) {
-                tally.resume(earlier.amounts());
-              } else if (check.answer() instanceof Answer.Retry retry) {
+              if (check.answer() instanceof Answer.Retry retry) {
                 // `busy` would say that nothing is held.
                 return completedFuture(Decision.unknown(reserve.key(), retry.message()));
               }
               return check.holdIsOpen()
-                  ? confirm(decision, nowMs, false, tries + 1)
+                  ? confirm(decision, nowMs, tries + 1)
                   : completedFuture(check);
             });
   }

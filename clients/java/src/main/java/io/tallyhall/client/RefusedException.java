@@ -1,6 +1,6 @@
 package io.tallyhall.client;
 
-/** A scoped reservation could not start, be extended or be settled. */
+/** A scoped reservation could not start, go on or be settled. */
 public final class RefusedException extends RuntimeException {
   private final transient Decision decision;
 

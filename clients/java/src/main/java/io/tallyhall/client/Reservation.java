@@ -25,9 +25,10 @@ public final class Reservation {
   private final HoldKeeper keeper;
   private final Decision reserved;
 
+  @SuppressWarnings("FutureReturnValueIgnored") // An unused hold is released in the background.
   private Reservation(TallyhallClient client, HoldKeeper keeper, Decision reserved) {
     if (!reserved.holdIsOpen() || !reserved.allowed()) {
-      keeper.leaveUnused();
+      keeper.end(false);
       boolean ended = reserved.hold() != null || reserved.status() == Status.EXPIRED;
       throw new RefusedException(
           ended ? "the hold has already ended" : "nothing was reserved", reserved);
@@ -70,7 +71,19 @@ public final class Reservation {
     return requireNonNullElse(settlement(), reserved).usage();
   }
 
-  /** Adds to the work so far. It does not wait, unless the JVM is exiting. */
+  /**
+   * Completes when the work must stop. That happens only in the {@code Async} forms, to work that
+   * counts and has not called {@link #use} for 15 minutes, or its time to live if that is longer.
+   */
+  public CompletionStage<Void> stopped() {
+    return keeper.stopped.minimalCompletionStage();
+  }
+
+  /**
+   * Adds to the work so far. It does not wait, unless the JVM is exiting.
+   *
+   * @throws RefusedException after adding, if the work has been {@link #stopped}
+   */
   public void use(String meter, long amount) {
     keeper.use(meter, amount);
   }
@@ -110,7 +123,8 @@ public final class Reservation {
 
   static <T, E extends Exception> T run(
       TallyhallClient client, HoldKeeper keeper, TallyhallClient.Work<T, E> work) throws E {
-    Reservation hold = new Reservation(client, keeper, keeper.takeTurn(keeper.reserved.join()));
+    keeper.neverAbandon();
+    Reservation hold = new Reservation(client, keeper, keeper.reserved.join());
     T result;
     try {
       result = work.run(hold);
@@ -137,10 +151,10 @@ public final class Reservation {
         .thenApply(
             decision -> {
               if (result.isDone()) {
-                keeper.leaveUnused();
+                keeper.end(false);
                 throw new CancellationException();
               }
-              return new Reservation(client, keeper, keeper.takeTurn(decision));
+              return new Reservation(client, keeper, decision);
             })
         .thenCompose(hold -> hold.settleAfter(work))
         .handle((value, e) -> e == null ? result.complete(value) : result.completeExceptionally(e));

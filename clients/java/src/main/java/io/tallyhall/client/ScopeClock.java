@@ -6,12 +6,13 @@ import java.util.function.LongSupplier;
  * The time as scopes see it.
  *
  * @param steady never goes back, and may stand still while the machine is suspended
- * @param minIdleMs work that has counted and is then silent for this long, or a time to live, is
- *     abandoned
+ * @param silenceMs work that counts and has no thread of its own is stopped once it is silent for
+ *     this long, or a time to live. A future that will never complete cannot be told from one that
+ *     waits for a model, so this is as long as one may need
  */
-record ScopeClock(LongSupplier steady, LongSupplier wall, long minIdleMs) {
+record ScopeClock(LongSupplier steady, LongSupplier wall, long silenceMs) {
   static final ScopeClock REAL =
-      new ScopeClock(ClientThread::nowMs, System::currentTimeMillis, 60_000);
+      new ScopeClock(ClientThread::nowMs, System::currentTimeMillis, 900_000);
 
   long nowMs() {
     return steady.getAsLong();

@@ -182,7 +182,7 @@ public final class TallyhallClient implements AutoCloseable {
 
   /**
    * Reserves, runs the work, and settles as {@link Reservation} describes. Of several calls with
-   * one key, only one runs its work. To resume a hold, give the request that hold's owner.
+   * one key, only one runs its work. The request must have no owner.
    *
    * @throws RefusedException without running the work, unless the hold is open; or after it, if the
    *     work could not be billed
@@ -488,9 +488,12 @@ public final class TallyhallClient implements AutoCloseable {
     if (reserve.key().startsWith(RecordKey.PREFIX)) {
       throw new InvalidRequestException("a scope's key cannot begin with " + RecordKey.PREFIX);
     }
-    boolean ownerGiven = !reserve.owner().isEmpty();
-    Request.Decide owned = stamped(ownerGiven ? reserve : reserve.ownedBy(newKey()));
-    HoldKeeper keeper = new HoldKeeper(this, owned, ownerGiven, withUsage);
+    if (!reserve.owner().isEmpty()) {
+      throw new InvalidRequestException(
+          "a scope takes no owner, since it never resumes a hold; give each try a new key");
+    }
+    // The cluster bills a hold's highest total, so no other scope may ever get this one.
+    HoldKeeper keeper = new HoldKeeper(this, stamped(reserve.ownedBy(newKey())), withUsage);
     scopes.add(keeper, true);
     keeper.open();
     return keeper;

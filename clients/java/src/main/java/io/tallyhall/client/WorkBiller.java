@@ -26,9 +26,6 @@ final class WorkBiller {
   volatile boolean onlyLogs;
   final KeyKnowledge key;
 
-  /** Only a scope that was given its owner can meet another under one hold. */
-  private final @Nullable Turn turn;
-
   private final TallyhallClient client;
   private final Decide reserve;
   private final WorkTally tally;
@@ -39,14 +36,7 @@ final class WorkBiller {
   private volatile @Nullable String nextRecordKey;
   private long firstSentAtMs;
 
-  WorkBiller(
-      TallyhallClient client,
-      Decide reserve,
-      WorkTally tally,
-      ScopeLog log,
-      boolean usage,
-      @Nullable Turn turn) {
-    this.turn = turn;
+  WorkBiller(TallyhallClient client, Decide reserve, WorkTally tally, ScopeLog log, boolean usage) {
     key = new KeyKnowledge(client.clock);
     this.client = client;
     this.reserve = reserve;
@@ -141,9 +131,6 @@ final class WorkBiller {
   /** From now on nothing is sent, since there is no time to wait for each further bill. */
   synchronized void logOwed(String cause) {
     onlyLogs = true;
-    if (turn != null) {
-      turn.end(false);
-    }
     for (Decide bill = underWay; bill != null || owes(); bill = null) {
       giveUp(bill != null ? bill : take(), cause);
       settlement = Decision.unknown(reserve.key(), cause);
@@ -231,9 +218,6 @@ final class WorkBiller {
   }
 
   private synchronized void conclude(Decide bill, Decision decision) {
-    if (turn != null) {
-      turn.end(decision.isSettled());
-    }
     underWay = null;
     settlement = decision;
     stalled = stalled.isDone() ? new CompletableFuture<>() : stalled;

@@ -18,11 +18,6 @@ final class WorkTally {
     this.totals = reserved.map((meter, held) -> 0);
   }
 
-  /** Goes on from the work of the hold's earlier worker. */
-  synchronized void resume(Amounts reported) {
-    totals = reported;
-  }
-
   synchronized void use(String used, long amount) {
     if (ended.isDone()) {
       throw new IllegalStateException("the reservation is already settled");
@@ -38,12 +33,12 @@ final class WorkTally {
   synchronized void end(boolean succeeded) {
     if (ended.complete(null) && !counts) {
       failed = !succeeded;
-      totals = totals.map((meter, total) -> failed ? total : Math.max(total, reserved.get(meter)));
+      totals = succeeded ? reserved : totals;
     }
   }
 
   synchronized boolean failedWithoutWork() {
-    return failed && totals.isZero();
+    return failed;
   }
 
   synchronized boolean counts() {

@@ -26,14 +26,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ways out of a scoped reservation that a real cluster cannot be made to produce on demand. */
@@ -130,31 +131,13 @@ class ReservationTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"counts, 7", "returns, 9", "fails, 5"})
-  void aResumedScopeGoesOnFromTheEarlierWorkersTotals(String work, long total) throws Exception {
-    Answer.HoldView open = new Answer.HoldView(HoldState.OPEN, System.currentTimeMillis());
-    try (var node =
-            new ScriptedNode(
-                r -> {
-                  Answer earlier = new Answer.Reported(tokens(5), open, null, null);
-                  Answer later = isFinal(r) ? agree(r) : earlier;
-                  return op(r) == Op.RESERVE ? new Answer.Allowed(1, open, true) : later;
-                });
+  @Test
+  void aScopeTakesNoOwner() throws Exception {
+    try (var node = new ScriptedNode(ScriptedHolds::agree);
         var client = new TallyhallClient(node.settings())) {
-      client
-          .withReservationAsync(
-              RESERVE.ownedBy("me"),
-              hold -> {
-                if (work.equals("counts")) {
-                  hold.use("tokens", 2);
-                }
-                return CompletableFuture.completedFuture(work.equals("fails") ? 0 : 1)
-                    .thenApply(divisor -> 1 / divisor);
-              })
-          .exceptionally(failure -> 0)
-          .get(30, SECONDS);
-      assertThat(billed(node)).containsExactly("REPORT " + total);
+      assertThatThrownBy(() -> client.withReservation(RESERVE.ownedBy("me"), hold -> 7))
+          .hasMessageContaining("takes no owner");
+      assertThat(node.received).isEmpty();
     }
   }
 
@@ -351,7 +334,7 @@ class ReservationTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void abandonedWorkIsBilledAndSoIsWhatFollows(boolean streams) throws Exception {
+  void abandonedWorkIsStoppedAndWhatFollowsIsBilledToo(boolean streams) throws Exception {
     Semaphore billed = new Semaphore(0);
     try (var node =
             new ScriptedNode(
@@ -360,26 +343,32 @@ class ReservationTest {
                   return agree(r);
                 });
         var client = new TallyhallClient(node.settings(), IMPATIENT)) {
-      TallyhallClient.Work<Integer, InterruptedException> work =
+      var began = new CompletableFuture<Reservation>();
+      var work = new CompletableFuture<Integer>();
+      Function<Reservation, CompletionStage<Integer>> start =
           hold -> {
-            for (int amount = 1; amount <= 2; amount++) {
-              hold.use("tokens", amount);
-              assertThat(billed.tryAcquire(30, SECONDS)).isTrue();
-            }
-            hold.use("tokens", 3);
-            return 7;
+            hold.use("tokens", 1);
+            began.complete(hold);
+            return work;
           };
-      assertThat(
-              streams
-                  ? client.withStreamReservation(BRIEF, work)
-                  : client.withReservation(BRIEF, work))
-          .isEqualTo(7);
+      var result =
+          streams
+              ? client.withStreamReservationAsync(BRIEF, start)
+              : client.withReservationAsync(BRIEF, start);
+      Reservation hold = began.get(30, SECONDS);
+      hold.stopped().toCompletableFuture().get(30, SECONDS);
+      for (int amount : new int[] {2, 3}) {
+        assertThat(billed.tryAcquire(30, SECONDS)).isTrue();
+        assertThatThrownBy(() -> hold.use("tokens", amount)).hasMessageContaining("must stop");
+      }
+      work.complete(7);
+      assertThat(result.get(30, SECONDS)).isEqualTo(7);
       assertThat(billed(node)).containsExactly("REPORT 1", "REPORT 3", "REPORT 6");
     }
   }
 
   @Test
-  void silenceKeepsTheHoldIfItWasAnnouncedOrNothingWasCounted() throws Exception {
+  void workOnAThreadOfItsOwnKeepsItsHoldThroughAnySilence() throws Exception {
     Semaphore extended = new Semaphore(0);
     try (var node =
             new ScriptedNode(
@@ -392,7 +381,6 @@ class ReservationTest {
           BRIEF,
           hold -> {
             assertThat(extended.tryAcquire(6, 30, SECONDS)).isTrue();
-            hold.extend(Duration.ofMinutes(10));
             hold.use("tokens", 4);
             assertThat(extended.tryAcquire(7, 30, SECONDS)).isTrue();
             assertThat(billed(node)).isEmpty();

@@ -42,8 +42,7 @@ class ScopesTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvFileSource(files = "../conformance/scopes.csv")
-  void followsTheTable(
-      String key, String owner, String timeout, String script, @Nullable String all)
+  void followsTheTable(String key, String timeout, String script, @Nullable String all)
       throws Exception {
     try (var node = new ScriptedNode(this::answer)) {
       Decide reserve = Decide.reserve("w", key, tokens(9), 600_000);
@@ -51,7 +50,7 @@ class ScopesTest {
           new Steps(
               node,
               node.settings().withTimeout(Duration.ofSeconds(timeout.equals("short") ? 2 : 60)),
-              owner.equals("none") ? reserve : reserve.ownedBy(owner.replace("empty", "")));
+              reserve);
       for (String step : script.split("; ", -1)) {
         steps.take(step.split(" ", -1));
       }
@@ -131,7 +130,7 @@ class ScopesTest {
         new ScopeClock(
             () -> ClientThread.nowMs() + passedMs.get(),
             () -> System.currentTimeMillis() + passedMs.get(),
-            0);
+            ScopeClock.REAL.silenceMs());
     private final List<Scope> crowd = new ArrayList<>();
     private final ScriptedNode node;
     private final ClientSettings settings;
@@ -149,7 +148,16 @@ class ScopesTest {
 
     void take(String[] words) throws Exception {
       switch (words[0]) {
-        case "open", "open_plain" -> scope = open(reserve, words[0].equals("open"));
+        case "open", "open_droppable" -> scope = open(reserve, true);
+        case "open_plain" -> scope = open(reserve, false);
+        case "stopped" -> {
+          Reservation hold = requireNonNull(scope).hold.join();
+          hold.stopped().toCompletableFuture().get(30, SECONDS);
+          assertThatThrownBy(() -> hold.use("tokens", Long.parseLong(words[1])))
+              .hasMessageContaining("EXPIRED");
+        }
+        case "extend" ->
+            requireNonNull(scope).hold.join().extend(Duration.ofSeconds(Long.parseLong(words[1])));
         case "refused" -> {
           Scope twin = start(reserve, true);
           assertThat(twin.end()).isEqualTo(words[1]);

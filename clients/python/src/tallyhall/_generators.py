@@ -1,0 +1,46 @@
+"""Tells whether a scope's block can have been dropped.
+
+Only a generator's can: any other block runs until it ends. A framework drops a generator by no
+longer reading from it, and the block then waits at a `yield` until the collector finds it.
+"""
+
+import dis
+import functools
+import inspect
+import sys
+from types import CodeType, FrameType
+
+_IS_GENERATOR = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
+# The lowest two bits of the argument of RESUME, as the `dis` module documents them.
+_AFTER_YIELD, _AFTER_YIELD_FROM, _PLACE_BITS = 1, 2, 3
+
+
+def enclosing_generator() -> FrameType | None:
+    """The frame of the `with` statement that is opening a scope, if it is a generator's."""
+    frame: FrameType | None = sys._getframe(1)
+    while frame and (_is_in(frame, "tallyhall", "contextlib") or _is_context_manager(frame)):
+        frame = frame.f_back
+    return frame if frame and frame.f_code.co_flags & _IS_GENERATOR else None
+
+
+def awaits_reader(generator: FrameType) -> bool:
+    """False while it runs, and while it waits at an `await` of its own."""
+    return generator.f_back is None and _yields_at(generator.f_code, generator.f_lasti)
+
+
+def _is_in(frame: FrameType, *packages: str) -> bool:
+    return str(frame.f_globals.get("__name__")).partition(".")[0] in packages
+
+
+def _is_context_manager(frame: FrameType) -> bool:
+    """Such a generator waits at its `yield` while the block that uses it runs."""
+    caller = frame.f_back
+    return bool(frame.f_code.co_flags & _IS_GENERATOR and caller and _is_in(caller, "contextlib"))
+
+
+@functools.lru_cache(maxsize=256)
+def _yields_at(code: CodeType, offset: int) -> bool:
+    for instruction in dis.get_instructions(code):
+        if instruction.opname == "RESUME" and instruction.offset >= offset:
+            return (instruction.arg or 0) & _PLACE_BITS in (_AFTER_YIELD, _AFTER_YIELD_FROM)
+    return False

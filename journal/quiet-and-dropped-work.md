@@ -1,0 +1,39 @@
+# Quiet work and dropped work
+
+## The problem
+
+A scope that counted gave up its hold after a minute without `use`, because [some frameworks drop a stream](scoped-reservations.md#abandoned-streams) without closing it.
+But OpenAI's protocol sends usage in the last chunk, and a reasoning model can be silent for minutes. On real nodes, such a stream lost its hold, another charge took the room, and a limit of 100 billed 190.
+The work was not told either, so it went on without budget. The manual said both that the client keeps extending the hold and that it gives it up.
+
+We had taken silence for a sign of abandonment. It is no sign at all.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Never give up | Ten callers who hang up on a Starlette generator block their workspace until the collector runs, for up to a day. |
+| Start the minute at the first count above 0 | Our own example counts one request first and the tokens later, and so does any protocol that sends the prompt's tokens first. A stream that is dropped before its usage would keep its hold for a day. |
+| One longer time for every scope | At two minutes it still stops reasoning models. At fifteen, every dropped generator keeps its hold that long. Blocking work cannot be stopped at all, so its budget would again be spent twice. |
+| Ask where the work is, and use a time only where that cannot be known | Chosen. |
+
+The first three were not built.
+
+## The rule
+
+Work that has a thread or a task to itself cannot be dropped, so its scope never gives up. That covers Java's blocking forms, and every Python block outside a generator.
+
+A Python generator can be asked. It waits for its reader only if its frame has no caller and its last instruction was a `yield`. We had rejected this once, because a suspended async generator may be waiting for its model.
+The bytecode tells the two apart, since the `RESUME` that follows says whether it was a `yield` or an `await`. Generators behind `contextlib` are skipped, because they wait at a `yield` while the real block runs.
+
+The client looks every 0.7 s, and may miss a generator that runs only for instants between the reads of a slow reader. Such a generator is safe as long as it calls `use` once a minute. One that has counted nothing gets 15 minutes.
+One that counts its prompt, then nothing, and whose reader is so slow that every look for a minute finds it waiting, is stopped wrongly. Its work is still billed.
+
+A promise or a future that will never end looks just like one that waits. These get 15 minutes, which is a judgement and not a measurement: a dropped one costs only denials for that time, and a wrong stop costs the work.
+
+In every case the work is then stopped, and no longer left to run without a hold. `use` throws, after adding, since that work is already done. TypeScript also aborts `hold.signal`, and Java completes `hold.stopped()`.
+
+| Not taken | Why |
+|---|---|
+| Cancel the asyncio task | The task that opened an abandoned generator may be doing other work by then. |
+| Cancel Java's future | That ends the scope, and usage that arrives afterwards could no longer be counted. |
