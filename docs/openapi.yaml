@@ -1859,6 +1859,7 @@ components:
         subject: { type: string, description: Present if the limit is one for each subject. }
         member: { type: string, description: Present if the limit is one for each member. }
         resets_at: { $ref: "#/components/schemas/End" }
+        retry_after_ms: { type: integer, description: "`Retry-After` in milliseconds, also in a batch. Absent if no wait helps." }
         replayed: { type: boolean }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
@@ -1955,6 +1956,7 @@ components:
         decided_at: { $ref: "#/components/schemas/Instant" }
         hold: { $ref: "#/components/schemas/HoldState" }
         expires_at: { $ref: "#/components/schemas/Instant" }
+        reported: { $ref: "#/components/schemas/Amounts", description: "The highest totals of an open hold's reports. They are billed when it is committed or expires." }
         committed: { $ref: "#/components/schemas/Amounts" }
         shortfall: { $ref: "#/components/schemas/Amounts" }
         billed: { $ref: "#/components/schemas/Amounts", description: "All the key's work that is billed so far, shortfall included." }

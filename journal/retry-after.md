@@ -43,4 +43,16 @@ Beyond 8 denials a second of one workspace on one I/O thread, none waits: they s
 Its holds are renewed every 5 s. At twice a second, 32 ranges took up to 64 calls a second from every I/O thread, and at 640 denials a second those threads ran 65% of a core, against 46% in 0.3.0.
 At first the denial that began a read always waited for it. On `last-drop` over HTTP at 800 calls a second, on a crowded machine, a second's p99 was then
 125 to 170 ms, beside 18 to 47 ms with no reads. Now, side by side in one such run, the median of eight such seconds is 75 ms against 53 ms, and the p50 is the same within noise. A read that takes 400 ms is given up, and the header is then 5 s: an absent header would say that no wait helps.
-Batches and the binary protocol have no header, and pay nothing.
+
+## Through every interface
+
+Until 0.8.0 only a single HTTP call had the wait, and only as a header. Batches and all three clients lost it, so a gateway built on a client could not tell its callers when to come back.
+A sliding limit has no `resets_at` to go by either. The wait is now a field of the denial, `retry_after_ms`, which the node that faces the caller adds by the rule above.
+
+| Choice | Why |
+|---|---|
+| It is rounded up to seconds, as the header is | Where only the end of holds can help, the forecast is 1 ms. A program that obeyed that would write a denied key every millisecond. |
+| A binary client asks for it in its hello | A node that forwards a call works the wait out itself, and the forecast's own checks would otherwise ask for forecasts. The benchmark's callers do not ask, so its figures leave this cost out. |
+| It is not a call of its own | The Java client would need a second round trip for each denial, which doubles a storm. |
+| The client does not work it out | It would need the right to read usage, and three copies of the rule. |
+| On the binary port it may take half of the call's remaining time | A denial that came too late would end as `unknown`. It says 5 s instead. |

@@ -158,3 +158,12 @@ def test_a_call_in_doubt_is_unknown_until_finished(
     truth = client("charge", workspace, amounts=TEN, key=answer["key"], finish_only=True)["status"]
     assert (truth, cluster.figures(workspace)) in [("allowed", (10, 0)), ("voided", (0, 0))]
     assert answer["status"] == "unknown" or truth == "voided"
+
+
+def test_a_lookup_shows_what_an_open_hold_has_reported(client: Driver, workspace: str) -> None:
+    client("reserve", workspace, key="job", amounts={"tokens": 5}, ttl_ms=600_000)
+    assert client("lookup", workspace, key="job").get("reported") is None
+    client("report", workspace, key="job", amounts={"tokens": 8}, ttl_ms=600_000)
+    assert client("lookup", workspace, key="job")["reported"] == {"tokens": 8}
+    client("report", workspace, key="job", amounts={"tokens": 8}, final=True)
+    assert client("lookup", workspace, key="job").get("reported") is None

@@ -42,7 +42,10 @@ async def refuse(request: Request, refusal: Refused) -> JSONResponse:
         found = await tallyhall.lookup(request.query_params["workspace"], str(refusal.answer.key))
         status = "conflict" if any(found.billed.values()) else "expired"
     is_repeat = status in KEY_IS_USED and "idempotency-key" in request.headers
-    return JSONResponse({"status": status}, 409 if is_repeat else CODES.get(status, 503))
+    response = JSONResponse({"status": status}, 409 if is_repeat else CODES.get(status, 503))
+    if status == "denied" and refusal.answer.retry_after_ms:
+        response.headers["Retry-After"] = str(refusal.answer.retry_after_ms // 1000)
+    return response
 
 
 async def charge_one_request(workspace: str, prompt: str) -> None:

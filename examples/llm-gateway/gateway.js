@@ -79,6 +79,9 @@ export function createGateway(tallyhall, modelUrl, log, shop = NO_SHOP) {
     } catch (error) {
       const refusal = await refusalOf(tallyhall, workspace, error);
       if (refusal === "denied") {
+        if (error.answer.retry_after_ms) {
+          response.setHeader("retry-after", error.answer.retry_after_ms / 1000);
+        }
         return refuse(response, 429, `denied by ${error.answer.limit ?? "a suspension"}`);
       }
       // If the whole reply was delivered, end it normally even though settling failed.

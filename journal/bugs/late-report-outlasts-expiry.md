@@ -22,6 +22,8 @@
 
 **Cost.** About 17 bytes in a hold for each of at most 16 calls. A leader of 0.6.0 is [sent no numbers](numbered-reports-choke-old-node.md). A copy still extends its hold if it has no number, if 16 such calls came between, or before the upgrade has ended. Two clones of one running process must not share a hold, since they share a series.
 
-**Left.** A copy with no number has the bytes of a new call, so the proof above holds for it. `late-unnumbered-report-extends-hold` shows that on a real node, where a charge that fits is denied 1.5 s after the answered expiry.
+**Left.** A copy with no number has the bytes of a new call, so the proof above holds for it. `late-unnumbered-report-counts-as-new` holds a real node to that: the copy keeps its hold for one more time to live, says so, and the work is billed once.
+
+A second model tried to refute this for 0.8.0. Its one new idea was to let only a report with higher totals extend its hold, since a late copy never has those. But a caller that waits for its model must then use `extend`, whose copy has the same bytes as a new one too.
 
 **Tests.** Three cases in `LateExtensionTest`. The script that showed it on real processes now ends with nothing held, and the charge allowed.

@@ -31,10 +31,12 @@ The old test sent no signal. `test_a_scope_on_another_thread_leaves_sigterm_to_t
 **Narrowed again.** The guess that blocking around the start "only moves the window" missed that the caller can look before it unblocks. It now passes any pending signal to the main thread first, and that test passes for an idle client too.
 With eight threads that each started one of the client's every millisecond, on two crowded cores, 262 of 900 real SIGTERMs were put off before, and 21 of 3,600 after.
 
-**Still left** is a signal that comes between that look and the unblocking. No system call does both at once, and a client has that gap about once in 30 s at most. The same test forces it in a case that is expected to fail. These were considered, and not built:
+**Still left** is a signal that comes between that look and the unblocking. No system call does both at once, and a client has that gap about once in 30 s at most. The same test forces it, and requires that the handler runs when the main thread wakes and that the work is billed. These were considered, and not built:
 
 | Option | Why not |
 |---|---|
 | Leave the signals blocked in the caller's thread | Its subprocesses would inherit that, and ignore SIGTERM |
 | Make a thread with the client, which starts all others | A client that is made on another thread, or used after a fork, has the gap all the same. Python 3.12 would also warn at every fork |
 | Wake the main thread with a spare signal | A library would have to own a handler for the whole process |
+
+A second model tried to refute this for 0.8.0, and found no further way. Starting a thread unblocks signals in its starter, so every program that starts one beside its main thread has the gap. The thread that took the signal cannot wake the main one without a handler of its own, since an ignored signal interrupts nothing.

@@ -278,6 +278,7 @@ case "grant" -> {
       json.put("rollover", limit.spec().extras().rollover()).putPOJO("alert_at", limit.spec().extras().alertAt());
     } else if (answer instanceof Answer.Denied denied) {
       json.put("subject", denied.subject()).put("member", denied.member());
+      json.put("retry_after_ms", denied.retryAfterMs());
     } else if (answer instanceof Answer.Subjects page) {
       ArrayNode subjects = json.putArray("subjects");
       page.subjects().forEach(each -> subjects.addObject().put("subject", each.name()).putPOJO("usage", each.usage()));
@@ -289,6 +290,7 @@ case "grant" -> {
       json.putPOJO("amounts", refunded.amounts().toMap());
     } else if (answer instanceof Answer.Found found) {
       json.put("decision", word(found.decision())).putPOJO("amounts", found.amounts().toMap());
+      json.putPOJO("reported", found.reported().isEmpty() ? null : found.reported().toMap());
     } else if (answer instanceof Answer.Usage usage) {
       ArrayNode rows = json.putArray("usage");
       usage.limits().forEach(row -> rows.add(JSON.<ObjectNode>valueToTree(row).put("in_window", row.inWindow())));

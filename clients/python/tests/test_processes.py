@@ -384,25 +384,20 @@ assert ThreadPoolExecutor().submit(work).result() == {{signal.SIGINT}}
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells the main thread by its id")
 @pytest.mark.parametrize(
-    ("is_idle", "after"),
+    ("is_idle", "after", "waits_for_main"),
     [
-        (False, "threading.Thread.start"),
-        (True, "threading.Thread.start"),
-        pytest.param(
-            True,
-            "signal.sigpending",
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="no call both looks and unblocks"
-            ),
-        ),
+        (False, "threading.Thread.start", False),
+        (True, "threading.Thread.start", False),
+        # No system call both looks for a signal and unblocks it. The manual says what follows.
+        (True, "signal.sigpending", True),
     ],
 )
 def test_a_scope_on_another_thread_leaves_sigterm_to_the_main_one(
-    node: Node, is_idle: bool, after: str
+    node: Node, is_idle: bool, after: str, waits_for_main: bool
 ) -> None:
     """Linux can give a process's signal to a thread that starts another, so this test does.
 
-    The handler then waits until the main thread wakes by itself.
+    The handler then waits until the main thread wakes by itself, and the work is still billed.
     """
     program = f"""
 import os, signal, sys, threading, time; {IMPORT}
@@ -440,7 +435,7 @@ sleep()
 """
     command = [sys.executable, "-c", program]
     run = subprocess.run(command, check=True, timeout=60, capture_output=True, text=True)
-    assert (run.stdout.split(), node.calls[-1][0]) == (["False"], "/v1/report")
+    assert (run.stdout.split(), node.calls[-1][0]) == ([str(waits_for_main)], "/v1/report")
 
 
 @pytest.mark.parametrize("turns", range(20))

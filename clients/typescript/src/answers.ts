@@ -168,6 +168,8 @@ export interface Denied {
   limit?: string;
   suspended?: true;
   resets_at: string | null;
+  /** How long until the amounts would fit. It is absent if no wait helps. */
+  retry_after_ms?: number;
   /** One of these is present if the limit is that subject's or that member's. */
   subject?: string;
   member?: string;
@@ -205,6 +207,8 @@ export interface Found {
   decided_at: string;
   hold?: HoldState;
   expires_at?: string;
+  /** The highest totals of an open hold's reports, which are not billed yet. */
+  reported?: Amounts;
   committed?: Amounts;
   billed?: Amounts;
   refunded?: Amounts;

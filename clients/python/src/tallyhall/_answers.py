@@ -153,7 +153,9 @@ class Answer:
     limit that denied it, or in a lookup one that its work passed. `limits` holds the definitions
     that a call about limits returned. `billed` is all of a key's work that has been billed, and
     `meter` the one that has `no_limit`. `ticket` is for the client's own next attempt at a change.
-    A denial has a `subject` or a `member` if the limit is theirs.
+    A denial has a `subject` or a `member` if the limit is theirs. Its `retry_after_ms` is how long
+    until the amounts would fit, or None if no wait helps. In a lookup, `reported` is an open hold's
+    work that is not billed yet.
     """
 
     status: Status
@@ -176,7 +178,7 @@ class Answer:
     meter: str | None = None
     amount: int | None = None
     period_start: datetime | None = None
-    retry_after_ms: int = 0
+    retry_after_ms: int | None = 0
     usage: list[Usage] | None = None
     limits: list[Limit] | None = None
     subject: str | None = None
@@ -192,6 +194,7 @@ class Answer:
     complete_through: datetime | None = None
     has_more: bool = False
     history: list[HistoryRow] | None = None
+    reported: Amounts | None = None
 
     @property
     def allowed(self) -> bool:
@@ -273,6 +276,8 @@ def parse_answer(body: dict[str, Any], key: str | None) -> Answer:
     if "version" in body:
         body = {"status": body["status"], "limits": [body]}
     values = {**_DEFAULTS, "amounts": {}, "committed": {}, "shortfall": {}, "billed": {}}
+    if body["status"] == "denied":
+        values["retry_after_ms"] = None
     _read_fields(Answer, body, values)
     values["key"] = key
     # A frozen dataclass's constructor would take longer than all the rest of this function.

@@ -74,7 +74,8 @@ def _resend(
         # A ticket is used at once, since any later change would overtake it.
         ticket, pause = None if ticket else answer.ticket, 0.0
         if not ticket:
-            pause = max(answer.retry_after_ms / 1000, random.uniform(backoff / 2, backoff))
+            asked = (answer.retry_after_ms or 0) / 1000
+            pause = max(asked, random.uniform(backoff / 2, backoff))
             backoff = min(2 * backoff, _MAX_PAUSE_SECONDS)
         seconds = deadline - time.monotonic() - pause
         if attempt.dropped or seconds < _MIN_ATTEMPT_SECONDS:

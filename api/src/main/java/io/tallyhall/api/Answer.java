@@ -30,6 +30,9 @@ public sealed interface Answer {
   /**
    * Does not fit under the named limit. It names the subject or the member that lacked room, if one
    * did.
+   *
+   * @param retryAfterMs how long until the amounts would fit, or null if no wait helps. The node
+   *     that answers the caller adds it, so it is null between nodes, and current in a replay
    */
   record Denied(
       long decidedAtMs,
@@ -37,10 +40,11 @@ public sealed interface Answer {
       long resetsAtMs,
       boolean replayed,
       @Nullable String subject,
-      @Nullable String member)
+      @Nullable String member,
+      @Nullable Long retryAfterMs)
       implements Answer {
     public Denied(long decidedAtMs, String limit, long resetsAtMs, boolean replayed) {
-      this(decidedAtMs, limit, resetsAtMs, replayed, null, null);
+      this(decidedAtMs, limit, resetsAtMs, replayed, null, null, null);
     }
 
     /** A suspended workspace's, which names no limit. */
@@ -62,11 +66,16 @@ public sealed interface Answer {
     }
 
     public Denied naming(@Nullable String newSubject, @Nullable String newMember) {
-      return new Denied(decidedAtMs, limit, resetsAtMs, replayed, newSubject, newMember);
+      return new Denied(
+          decidedAtMs, limit, resetsAtMs, replayed, newSubject, newMember, retryAfterMs);
     }
 
     public Denied asReplay() {
-      return new Denied(decidedAtMs, limit, resetsAtMs, true, subject, member);
+      return new Denied(decidedAtMs, limit, resetsAtMs, true, subject, member, retryAfterMs);
+    }
+
+    public Denied withWait(@Nullable Long waitMs) {
+      return new Denied(decidedAtMs, limit, resetsAtMs, replayed, subject, member, waitMs);
     }
 
     @Override
@@ -154,6 +163,8 @@ public sealed interface Answer {
    * @param shortfall as in {@link Committed}
    * @param limit the name of the limit that denied it, or of one that its shortfall passed
    * @param refund null if the key has had none
+   * @param reported the highest totals of an open hold's reports, which are not billed yet; or
+   *     empty
    */
   record Found(
       Status decision,
@@ -164,7 +175,8 @@ public sealed interface Answer {
       Amounts shortfall,
       @Nullable String limit,
       Party party,
-      @Nullable Refunded refund)
+      @Nullable Refunded refund,
+      Amounts reported)
       implements Answer {
     public Found(
         Status decision,
@@ -174,17 +186,41 @@ public sealed interface Answer {
         Amounts committed,
         Amounts shortfall,
         @Nullable String limit) {
-      this(decision, amounts, decidedAtMs, hold, committed, shortfall, limit, Party.NONE, null);
+      this(
+          decision,
+          amounts,
+          decidedAtMs,
+          hold,
+          committed,
+          shortfall,
+          limit,
+          Party.NONE,
+          null,
+          Amounts.NONE);
     }
 
     public Found by(Party newParty) {
       return new Found(
-          decision, amounts, decidedAtMs, hold, committed, shortfall, limit, newParty, refund);
+          decision,
+          amounts,
+          decidedAtMs,
+          hold,
+          committed,
+          shortfall,
+          limit,
+          newParty,
+          refund,
+          reported);
     }
 
     public Found with(Refunded made) {
       return new Found(
-          decision, amounts, decidedAtMs, hold, committed, shortfall, limit, party, made);
+          decision, amounts, decidedAtMs, hold, committed, shortfall, limit, party, made, reported);
+    }
+
+    public Found reporting(Amounts totals) {
+      return new Found(
+          decision, amounts, decidedAtMs, hold, committed, shortfall, limit, party, refund, totals);
     }
 
     public Found(

@@ -47,6 +47,12 @@ final class DecisionCodec implements FeatureCodec {
   private static final int FOUND_WITH_MORE = 50;
   private static final int ONWARD = 51;
 
+  /** Comes, with the wait, before the whole of a denial. */
+  private static final int WITH_WAIT = 188;
+
+  /** Comes, with the totals, before the whole of a look-up's answer. */
+  private static final int WITH_REPORTED = 189;
+
   @Override
   public boolean write(Request request, ByteWriter out) {
     if (!(request instanceof Request.Decide r)) {
@@ -121,6 +127,9 @@ final class DecisionCodec implements FeatureCodec {
       out.optional(a.hold(), DecisionCodec::writeHold);
       out.bool(a.replayed());
     } else if (answer instanceof Answer.Denied a) {
+      if (a.retryAfterMs() != null && version > Hello.VERSION_OF_RELEASE_07) {
+        out.u8(WITH_WAIT).varint(a.retryAfterMs());
+      }
       boolean namesParty = a.subject() != null || a.member() != null;
       out.u8(namesParty ? DENIED_TO_PARTY : DENIED).varint(a.decidedAtMs()).string(a.limit());
       out.varint(a.resetsAtMs()).bool(a.replayed());
@@ -149,6 +158,9 @@ final class DecisionCodec implements FeatureCodec {
       out.u8(CONFLICT).string(told.message());
       out.optional(told.hold(), (state, to) -> to.u8(state.ordinal()));
     } else if (answer instanceof Answer.Found a) {
+      if (!a.reported().isEmpty() && version > Hello.VERSION_OF_RELEASE_07) {
+        a.reported().write(out.u8(WITH_REPORTED));
+      }
       boolean hasMore =
           (!a.party().isNone() || a.refund() != null) && version > Hello.OLDEST_VERSION;
       a.amounts().write(out.u8(hasMore ? FOUND_WITH_MORE : FOUND).u8(a.decision().ordinal()));
@@ -180,9 +192,11 @@ final class DecisionCodec implements FeatureCodec {
   public @Nullable Answer readAnswer(int tag, ByteReader in) {
     return switch (tag) {
       case ALLOWED -> new Answer.Allowed(in.varint(), readHold(in), in.bool());
-      case DENIED -> readDenied(in);
-      case DENIED_TO_PARTY ->
-          readDenied(in).naming(in.optional(ByteReader::string), in.optional(ByteReader::string));
+      case DENIED, DENIED_TO_PARTY -> readDenied(tag, in);
+      case WITH_WAIT -> {
+        long waitMs = in.varint();
+        yield readDenied(in.u8(), in).withWait(waitMs);
+      }
       case COMMITTED ->
           new Answer.Committed(
               Amounts.read(in), Amounts.read(in), in.bool(), in.optional(ByteReader::varint));
@@ -196,10 +210,10 @@ final class DecisionCodec implements FeatureCodec {
       case REFUNDED -> readRefunded(in);
       case EXTENDED -> new Answer.Extended(in.varint());
       case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);
-      case FOUND -> readFound(in);
-      case FOUND_WITH_MORE -> {
-        Answer.Found found = readFound(in).by(Party.read(in));
-        yield in.bool() ? found.with(readRefunded(in)) : found;
+      case FOUND, FOUND_WITH_MORE -> readFound(tag, in);
+      case WITH_REPORTED -> {
+        Amounts totals = Amounts.read(in);
+        yield readFound(in.u8(), in).reporting(totals);
       }
       case ONWARD -> new Answer.Onward(in.varint());
       case TIME -> new Answer.Time(in.varint());
@@ -216,11 +230,23 @@ final class DecisionCodec implements FeatureCodec {
     return new Answer.Refunded(Amounts.read(in), in.varint(), in.bool());
   }
 
-  private static Answer.Denied readDenied(ByteReader in) {
-    return new Answer.Denied(in.varint(), in.string(), in.varint(), in.bool());
+  private static Answer.Denied readDenied(int tag, ByteReader in) {
+    if (tag == DENIED) {
+      return new Answer.Denied(in.varint(), in.string(), in.varint(), in.bool());
+    } else if (tag != DENIED_TO_PARTY) {
+      throw new MalformedException("only a denial has a wait");
+    }
+    return readDenied(DENIED, in)
+        .naming(in.optional(ByteReader::string), in.optional(ByteReader::string));
   }
 
-  private static Answer.Found readFound(ByteReader in) {
+  private static Answer.Found readFound(int tag, ByteReader in) {
+    if (tag == FOUND_WITH_MORE) {
+      Answer.Found found = readFound(FOUND, in).by(Party.read(in));
+      return in.bool() ? found.with(readRefunded(in)) : found;
+    } else if (tag != FOUND) {
+      throw new MalformedException("only a key that was found has reported totals");
+    }
     return new Answer.Found(
         in.oneOf(STATUSES),
         Amounts.read(in),

@@ -12,10 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param token a bearer token, or empty; always empty from a node
  * @param cluster null from a client, and from a node before 0.5.0
  * @param node the node's name; null from a client, and before version 4
+ * @param wantsWaits whether this client's denials should say how long to wait. That costs the node
+ *     reads, so a node that forwards a call, and works the wait out itself, does not ask
  */
 public record Hello(
-    int version, String token, @Nullable ClusterName cluster, @Nullable String node) {
-  public static final int VERSION = 4;
+    int version,
+    String token,
+    @Nullable ClusterName cluster,
+    @Nullable String node,
+    boolean wantsWaits) {
+  public static final int VERSION = 5;
+
+  static final int VERSION_OF_RELEASE_07 = 4;
 
   static final int VERSION_OF_RELEASE_06 = 3;
 
@@ -29,8 +37,18 @@ public record Hello(
 
   private static final int CLUSTER_FOLLOWS = 1;
 
+  private static final int WANTS_WAITS = 2;
+
+  public Hello(int version, String token, @Nullable ClusterName cluster, @Nullable String node) {
+    this(version, token, cluster, node, false);
+  }
+
   public static Hello of(String token) {
     return new Hello(VERSION, token, null, null);
+  }
+
+  public static Hello of(String token, boolean wantsWaits) {
+    return new Hello(VERSION, token, null, null, wantsWaits);
   }
 
   /** A node's answer to this client's hello. */
@@ -63,6 +81,8 @@ public record Hello(
       if (node != null) {
         out.string(node);
       }
+    } else if (wantsWaits) {
+      out.u8(WANTS_WAITS);
     }
     Frames.end(out, start);
     return out.toArray();
@@ -83,9 +103,11 @@ public record Hello(
     if (token.length() > MAX_TOKEN_LENGTH) {
       throw new MalformedException("the token is longer than " + MAX_TOKEN_LENGTH);
     }
-    boolean named = in.remaining() > 1 + Long.BYTES && in.u8() == CLUSTER_FOLLOWS;
+    int mark = in.remaining() > 0 ? in.u8() : 0;
+    boolean named = mark == CLUSTER_FOLLOWS && in.remaining() > Long.BYTES;
     ClusterName cluster = named ? readName(in) : null;
-    return new Hello(version, token, cluster, named && in.remaining() > 0 ? in.string() : null);
+    String node = named && in.remaining() > 0 ? in.string() : null;
+    return new Hello(version, token, cluster, node, mark == WANTS_WAITS);
   }
 
   private static ClusterName readName(ByteReader in) {

@@ -320,7 +320,9 @@ class FramesTest {
   @Test
   void aHelloKeepsItsBytes() {
     assertThat(HexFormat.of().formatHex(Hello.of("t").toFrame()))
-        .isEqualTo("0000000b" + "54414c4c5948414c" + "04" + "0174");
+        .isEqualTo("0000000b" + "54414c4c5948414c" + "05" + "0174");
+    assertThat(HexFormat.of().formatHex(Hello.of("t", true).toFrame()))
+        .isEqualTo("0000000c" + "54414c4c5948414c" + "05" + "0174" + "02");
   }
 
   @Test

@@ -122,7 +122,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   void open(Bootstrap bootstrap, LinkSettings settings) {
     dial = connection -> connection.open(bootstrap, settings);
     InetSocketAddress remote = parseAddress(address);
-    hello = Hello.of(settings.token()).toFrame();
+    hello = Hello.of(settings.token(), settings.wantsWaits()).toFrame();
     ChannelFuture connecting =
         bootstrap.clone().handler(initializer(remote, settings.tls())).connect(remote);
     channel = connecting.channel();

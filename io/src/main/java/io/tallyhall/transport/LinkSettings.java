@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param token a bearer token, or empty
  * @param tls decides whom to trust and whether host names are checked; null for plain connections
  * @param maxCalls how many calls may be under way; more are answered {@code busy} at once
+ * @param wantsWaits whether denials should say how long to wait, which costs their node reads
  */
 public record LinkSettings(
-    List<String> seeds, String token, @Nullable SslContext tls, int maxCalls) {
+    List<String> seeds, String token, @Nullable SslContext tls, int maxCalls, boolean wantsWaits) {
   public LinkSettings {
     seeds = List.copyOf(seeds);
     token = token.strip();
@@ -31,19 +32,19 @@ public record LinkSettings(
 
   /** No token, no TLS, and 500,000 calls. */
   public static LinkSettings of(List<String> seeds) {
-    return new LinkSettings(seeds, "", null, 500_000);
+    return new LinkSettings(seeds, "", null, 500_000, false);
   }
 
   public LinkSettings withToken(String bearerToken) {
-    return new LinkSettings(seeds, bearerToken, tls, maxCalls);
+    return new LinkSettings(seeds, bearerToken, tls, maxCalls, wantsWaits);
   }
 
   public LinkSettings withTls(@Nullable SslContext context) {
-    return new LinkSettings(seeds, token, context, maxCalls);
+    return new LinkSettings(seeds, token, context, maxCalls, wantsWaits);
   }
 
   public LinkSettings withMaxCalls(int calls) {
-    return new LinkSettings(seeds, token, tls, calls);
+    return new LinkSettings(seeds, token, tls, calls, wantsWaits);
   }
 
   /** The JDK's TLS, to nodes whose certificates name their hosts and come from this authority. */

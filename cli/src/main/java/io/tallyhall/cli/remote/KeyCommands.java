@@ -144,6 +144,7 @@ public final class KeyCommands {
           "subject",
           "member",
           "billed",
+          "reported",
           "refunded",
           "amounts",
           "limit",

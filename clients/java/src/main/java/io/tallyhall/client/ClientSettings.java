@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record ClientSettings(
     List<String> seeds, String token, @Nullable SSLContext tls, Duration timeout, int maxCalls) {
   public ClientSettings {
-    LinkSettings checked = new LinkSettings(seeds, token, null, maxCalls);
+    LinkSettings checked = new LinkSettings(seeds, token, null, maxCalls, true);
     seeds = checked.seeds();
     token = checked.token();
     if (timeout.toMillis() < 1) {

@@ -47,7 +47,8 @@ final class ClientThread {
   /** Whoever makes it is its first user. */
   ClientThread(ClientSettings settings, int maxCalls) {
     var tls = settings.tls() == null ? null : new HostCheckingTls(settings.tls());
-    var link = new LinkSettings(settings.seeds(), settings.token(), tls, maxCalls);
+    var link =
+        new LinkSettings(settings.seeds(), settings.token(), tls, maxCalls, /* wantsWaits= */ true);
     EventLoop loop = newLoop();
     run = new Run(loop, new LoopClient(loop, BestTransport.CHANNEL_TYPE, link));
     leaveCallersThread();

@@ -3,6 +3,8 @@ package io.tallyhall.client;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Status;
+import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,13 @@ public record Decision(String key, Answer answer, Answer.@Nullable Usage usage) 
 
   public Status status() {
     return answer.status();
+  }
+
+  /** After a denial: how long until the amounts would fit. Empty if no wait helps. */
+  public Optional<Duration> retryAfter() {
+    return answer instanceof Answer.Denied denied
+        ? Optional.ofNullable(denied.retryAfterMs()).map(Duration::ofMillis)
+        : Optional.empty();
   }
 
   /** A replayed reserve is {@code allowed}, and a report {@code reported}, after the hold's end. */

@@ -59,8 +59,7 @@ class TallyhallClientTest {
   @Test
   void theUsageAfterASettlementHasTheRowsOfTheKeysSubject() throws IOException {
     Party ann = Party.of("ann", null);
-    Answer found =
-        new Answer.Found(Status.ALLOWED, ONE, 1, null, ONE, Amounts.NONE, null, ann, null);
+    Answer found = new Answer.Found(Status.ALLOWED, ONE, 1, null, ONE).by(ann);
     try (var node =
             new ScriptedNode(
                 r ->

@@ -41,6 +41,9 @@ final class AnswerJson {
         instant("decided_at", denied.decidedAtMs());
         denyingLimit(denied.limit());
         instant("resets_at", denied.resetsAtMs());
+        if (denied.retryAfterMs() != null) {
+          json.writeNumberField("retry_after_ms", denied.retryAfterMs());
+        }
         party(denied.subject(), denied.member());
         replayed(denied.replayed());
       }
@@ -76,6 +79,7 @@ final class AnswerJson {
         amounts("amounts", found.amounts());
         instant("decided_at", found.decidedAtMs());
         hold(found.hold());
+        amountsIfAny("reported", found.reported());
         amountsIfAny("committed", found.committed());
         amountsIfAny("shortfall", found.shortfall());
         amounts("billed", found.billed());

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Finds how long a denied caller should wait, for one I/O thread. A denial's record names one limit
  * at one past moment, so this reads the workspace as it is now: see journal/retry-after.md.
  */
-final class DenialWaits {
+public final class DenialWaits {
   /**
    * A workspace with more denials than this in a second is in a storm, whose denials do not wait.
    */
@@ -42,13 +42,20 @@ final class DenialWaits {
   /** For each read. A denial is final, and must not wait long for a range that is down. */
   static final long PATIENCE_MS = 400;
 
+  /** A check, a read of usage in each of its two forms, and the holds. */
+  private static final long LONGEST_SEARCH_MS = 4 * PATIENCE_MS;
+
   /** When the workspace cannot be read: one try in vain is better than weeks kept away. */
   static final long UNKNOWN_WAIT_MS = 5_000;
 
   private static final int MOST_HOLDS = 1_000;
 
+  public interface Timer {
+    void after(long delayMs, Runnable task);
+  }
+
   /** How one call reaches the cluster. Its reads need no scope, since it learns only a time. */
-  record Reader(BiConsumer<Request, Consumer<Answer>> ask, ForwardedCalls.Timer timer) {
+  public record Reader(BiConsumer<Request, Consumer<Answer>> ask, Timer timer) {
     CompletableFuture<@Nullable Answer> read(Request request) {
       CompletableFuture<@Nullable Answer> answer = new CompletableFuture<>();
       timer.after(PATIENCE_MS, () -> answer.complete(null));
@@ -100,8 +107,32 @@ final class DenialWaits {
   private Map<String, Denials> lastSecond = Map.of();
   private long second;
 
-  DenialWaits(LongSupplier nanos) {
+  public DenialWaits(LongSupplier nanos) {
     this.nanos = nanos;
+  }
+
+  /**
+   * Passes the denial on with its wait, in whole seconds as {@code Retry-After} has it. The
+   * decision matters more than the advice, so that takes at most {@code withinMs}.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void add(
+      Request.Decide request,
+      Answer.Denied denied,
+      Reader reader,
+      long withinMs,
+      Consumer<Answer> done) {
+    CompletableFuture<OptionalLong> wait = find(request, denied, reader);
+    if (!wait.isDone() && withinMs < LONGEST_SEARCH_MS) {
+      reader.timer.after(withinMs, () -> wait.complete(OptionalLong.of(UNKNOWN_WAIT_MS)));
+    }
+    wait.exceptionally(_ -> OptionalLong.of(UNKNOWN_WAIT_MS))
+        .thenApply(ms -> ms.isEmpty() ? denied : denied.withWait(wholeSeconds(ms.getAsLong())))
+        .thenAccept(done);
+  }
+
+  private static long wholeSeconds(long ms) {
+    return TimeUnit.SECONDS.toMillis(Responses.retrySeconds(ms));
   }
 
   /** In milliseconds; empty if no wait helps. */

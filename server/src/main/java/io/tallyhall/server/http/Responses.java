@@ -74,6 +74,8 @@ final class Responses {
     FullHttpResponse response = json(answer.status().httpCode(), fields);
     if (answer instanceof Answer.Retry retry) {
       retryAfter(response, retry.retryAfterMs());
+    } else if (answer instanceof Answer.Denied denied && denied.retryAfterMs() != null) {
+      retryAfter(response, denied.retryAfterMs());
     } else if (answer.status() == Status.UNAUTHORIZED) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }

@@ -14,6 +14,7 @@ import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -220,6 +221,24 @@ class DenialWaitsTest {
     assertThat(waitFor(31)).isEmpty();
     ahead = null;
     assertThat(waitFor(3)).as("home is of an older release").hasValue(MINUTE);
+  }
+
+  @Test
+  void aCallerWithLittleTimeGetsItsDenialWithoutTheFigures() {
+    Answer.Denied denied = new Answer.Denied(NOW, "l", NOW + MINUTE, false);
+    TreeMap<Long, Runnable> due = new TreeMap<>();
+    List<Answer> told = new ArrayList<>();
+    waits.add(
+        Request.Decide.charge("w", "k", Amounts.of("t", 1)),
+        denied,
+        new DenialWaits.Reader((request, _) -> asked.add(request), due::put),
+        50,
+        told::add);
+    assertThat(due.firstKey()).isEqualTo(50);
+    due.firstEntry().getValue().run();
+    assertThat(told).containsExactly(denied.withWait(DenialWaits.UNKNOWN_WAIT_MS));
+    List.copyOf(due.values()).forEach(Runnable::run);
+    assertThat(told).hasSize(1);
   }
 
   private OptionalLong waitFor(long amount) {

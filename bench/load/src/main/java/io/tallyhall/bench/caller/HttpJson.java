@@ -153,12 +153,11 @@ public final class HttpJson {
       case ALLOWED -> new Answer.Allowed(millis(reply.decidedAt()), hold(reply), replayed);
       case DENIED ->
           new Answer.Denied(
-              millis(reply.decidedAt()),
-              requireNonNull(reply.limit()),
-              millis(reply.resetsAt()),
-              replayed,
-              reply.subject(),
-              reply.member());
+                  millis(reply.decidedAt()),
+                  requireNonNull(reply.limit()),
+                  millis(reply.resetsAt()),
+                  replayed)
+              .naming(reply.subject(), reply.member());
       case COMMITTED ->
           new Answer.Committed(
               amounts(reply.amounts()),

@@ -17,6 +17,7 @@ import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.LineItem;
+import io.tallyhall.ledger.Progress;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -256,14 +257,16 @@ final class Replies {
     }
     Cost cost = costOf(state);
     String limit = state instanceof KeyRecord.Denied denied ? denyingLimit(denied, limitSet) : null;
+    Progress progress = state instanceof Hold hold ? hold.progress() : null;
     return new Answer.Found(
-        cost == null ? Status.VOIDED : limit == null ? Status.ALLOWED : Status.DENIED,
-        cost == null ? Amounts.NONE : limitSet.amountsOf(cost),
-        state.decidedAtMs(),
-        holdOf(state),
-        Amounts.NONE,
-        Amounts.NONE,
-        limit);
+            cost == null ? Status.VOIDED : limit == null ? Status.ALLOWED : Status.DENIED,
+            cost == null ? Amounts.NONE : limitSet.amountsOf(cost),
+            state.decidedAtMs(),
+            holdOf(state),
+            Amounts.NONE,
+            Amounts.NONE,
+            limit)
+        .reporting(progress == null ? Amounts.NONE : limitSet.amountsOf(progress.totals()));
   }
 
   private static Answer found(KeyState state, Cost work, Fit fit, LimitSet limitSet) {
