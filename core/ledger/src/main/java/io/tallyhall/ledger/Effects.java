@@ -144,9 +144,14 @@ final class Effects {
       Claim.Line line = claim.lines().get(i);
       account.open(line.limit(), line.period(), claim.timeMs(), ledger.timeMs());
       Allotment allotment = account.touch(line.limit(), claim.timeMs());
-      account
-          .kind(line.limit())
-          .countClaim(allotment, claim.use(), line.held(), line.asked(), verdict.overage(i));
+      LimitKind kind = account.kind(line.limit());
+      long workBefore = allotment.work();
+      kind.countClaim(allotment, claim.use(), line.held(), line.asked(), verdict.overage(i));
+      if (ledger.usesFormat8() && !claim.use().holds()) {
+        allotment.dropWork(
+            kind.billed(line.asked()) - (allotment.work() - workBefore),
+            claim.talliesOn(account, line.limit()));
+      }
       if (!ledger.usesFormat7()) {
         allotment.boundWorkAsFormat6();
       }

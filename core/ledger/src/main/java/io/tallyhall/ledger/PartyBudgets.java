@@ -6,6 +6,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Use;
@@ -78,6 +79,9 @@ public final class PartyBudgets {
               needs.held(account, line),
               needs.asked(account, line),
               key);
+      if (shortfall == 0 && needs.use().holds() && limit.spec().soft() && ledger.usesFormat8()) {
+        shortfall = shortfallOfSoftHolds(limit, period, needs.asked(account, line), key);
+      }
       if (shortfall == LimitKind.DENIED) {
         denying =
             denying < 0 || ledger.blame().prefers(period, periodOf(needs, denying))
@@ -127,6 +131,22 @@ public final class PartyBudgets {
             ? heldByOthers
             : pending.freeing();
     return kind.shortfall(use, need, free, Math.max(0, room + mayReturn));
+  }
+
+  /** A soft counter holds no more than the greatest amount. */
+  private long shortfallOfSoftHolds(Limit met, Period metIn, long more, Position key) {
+    Destination counted = Destination.of(account.limitSet(), met, metIn);
+    long endMs = counted.period().endMs();
+    SubjectRow row = row(counted.limit().spec().per());
+    Undecided undecided = ledger.claims().ofParties().across(account.limitSet());
+    Undecided.Sums pending = undecided.of(row.position(), counted.limit().id(), endMs);
+    if (more == 0
+        || more <= Rules.MAX_AMOUNT - row.held(counted.limit(), endMs) - pending.holding()) {
+      return 0;
+    }
+    return pending.claims() > 0 || ledger.holds().hasOverdueOfSubject(key, ledger.timeMs())
+        ? LimitKind.UNKNOWN
+        : LimitKind.DENIED;
   }
 
   /** A commit waits only for older holds, so no two wait for each other. */

@@ -23,11 +23,15 @@ public final class PartyClaims implements Undecided {
   private record CounterName(Position row, int limit, long periodEndMs) {}
 
   /** Records may have any amounts, so their sum need not fit a long. */
-  private record Exact(int claims, BigInteger taking, BigInteger freeing) {
+  private record Exact(int claims, BigInteger taking, BigInteger freeing, BigInteger holding) {
     @Nullable Exact plus(Exact other) {
       return claims + other.claims == 0
           ? null
-          : new Exact(claims + other.claims, taking.add(other.taking), freeing.add(other.freeing));
+          : new Exact(
+              claims + other.claims,
+              taking.add(other.taking),
+              freeing.add(other.freeing),
+              holding.add(other.holding));
     }
   }
 
@@ -58,7 +62,8 @@ public final class PartyClaims implements Undecided {
         : new Sums(
             sum.claims,
             sum.taking.min(MAX_AMOUNT).longValue(),
-            sum.freeing.min(MAX_AMOUNT).longValue());
+            sum.freeing.min(MAX_AMOUNT).longValue(),
+            sum.holding.min(MAX_AMOUNT).longValue());
   }
 
   void add(Account account, PendingClaim pending) {
@@ -88,7 +93,8 @@ public final class PartyClaims implements Undecided {
             new Exact(
                 sign,
                 BigInteger.valueOf(sign * Math.max(need, 0)),
-                BigInteger.valueOf(sign * Math.max(-need, 0))),
+                BigInteger.valueOf(sign * Math.max(-need, 0)),
+                BigInteger.valueOf(pending.claim().use().holds() ? sign * line.asked() : 0)),
             Exact::plus);
       }
     }

@@ -346,7 +346,7 @@ public final class SoleLedger {
   private Verdict count(Use use, int limit, long timeMs, long amount) {
     Account account = ledger.accounts().edit(account());
     Ask ask = new Ask(use, new int[] {limit}, timeMs, null, costOn(limit, amount));
-    Verdict verdict = ledger.judgeAlone(account, ask, Proof.NONE);
+    Verdict verdict = ledger.judgeByRoom(account, ask, Proof.NONE);
     if (verdict.kind() != Verdict.Kind.GRANTED) {
       throw new AssertionError(
           "a sole holder could not count a call of " + workspace + ": " + verdict);

@@ -197,7 +197,7 @@ final class MergedAccount {
       fitted.accept(call, budget.isSoft() ? call.amount() : call.fitted() + more);
     }
     ended.addAll(done);
-    return counted.used() + MergedBudget.sum(counted.overage(), sumOf(done, Call::amount));
+    return counted.used() + budget.unpaidSum(counted.overage(), sumOf(done, Call::amount));
   }
 
   /**

@@ -77,7 +77,7 @@ final class MergedBudget {
     repaid -= moved;
     shares.add(new Share(imageMs, own.used() + moved, own.overage() - moved, own.refunded()));
     used += shares.getLast().used;
-    overage = sum(overage, shares.getLast().overage);
+    overage = unpaidSum(overage, shares.getLast().overage);
   }
 
   /** For a refund whose room home's last image has. */
@@ -175,7 +175,7 @@ final class MergedBudget {
     List<Share> later =
         shares.stream().filter(it -> it.imageMs > startMs && period.endMs() > startMs).toList();
     long laterUsed = later.stream().mapToLong(Share::used).sum();
-    long laterOverage = later.stream().mapToLong(Share::overage).reduce(0, MergedBudget::sum);
+    long laterOverage = later.stream().mapToLong(Share::overage).reduce(0, this::unpaidSum);
     long undated = laterUsed + laterOverage;
     unbilled.sort(Comparator.comparingLong(Work::timeMs));
     used -= laterUsed;
@@ -259,6 +259,11 @@ final class MergedBudget {
     return line.op() == Op.CHARGE && !mayHaveHeld
         ? amount
         : Math.max(endedItsHold ? covered : 0, line.leastFitted(meter, amount));
+  }
+
+  /** A soft limit's holders count even the work that fits as overage. */
+  long unpaidSum(long one, long other) {
+    return Math.min(isSoft() ? BudgetCounters.MOST_SOFT_WORK : Rules.MAX_AMOUNT, one + other);
   }
 
   static long sum(long one, long other) {

@@ -4,9 +4,9 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Rules;
 
 /**
- * Denies nothing, so no holder needs any of its budget, which stays at home. Holders count all work
- * as overage, and the budget repays as much of it as it can. Home gathers it only to learn that
- * usage.
+ * Denies only what {@link SoftHolds} does, so no holder needs any of its budget, which stays at
+ * home. Holders count all work as overage, and the budget repays as much of it as it can. Home
+ * gathers it only to learn that usage.
  */
 final class SoftLimit implements LimitKind {
   static final LimitKind KIND = new SoftLimit();
@@ -71,7 +71,7 @@ final class SoftLimit implements LimitKind {
     return new Standing(cap, used, bounded(held), bounded(work - used));
   }
 
-  /** Nothing bounds such a sum, so it may even have wrapped around. */
+  /** Before cluster format 8 nothing bounded such a sum, so it may have wrapped around. */
   private static long bounded(long sum) {
     return sum < 0 ? Rules.MAX_AMOUNT : Math.min(sum, Rules.MAX_AMOUNT);
   }

@@ -37,10 +37,10 @@ final class Tally {
   Stage stage = Stage.ABSENT;
   Count count = Count.UNASKED;
 
-  /** See {@link Outlook#keptForHolds}. */
+  /** See {@link Statement#keptForHolds}. */
   long keptForHolds;
 
-  /** See {@link Outlook#aboveItsSize}. */
+  /** See {@link Statement#aboveItsSize}. */
   long aboveItsSize;
 
   boolean keepsGathered() {

@@ -28,7 +28,7 @@ public record TransferTotals(BigInteger given, BigInteger received) {
     return packed.shiftLeft(USAGE_FROM_BIT);
   }
 
-  /** From a sum of any transfers. */
+  /** From a sum of any transfers. Each figure's sum is the change in a counter, so it fits. */
   static Usage usageIn(BigInteger transfers) {
     BigInteger fromWork = transfers.shiftRight(USAGE_FROM_BIT);
     BigInteger fromHeld = withoutLowest(fromWork);

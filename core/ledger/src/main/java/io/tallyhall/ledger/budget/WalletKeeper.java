@@ -6,14 +6,16 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.WalletMark;
 import io.tallyhall.ledger.wallet.Grant;
-import io.tallyhall.ledger.wallet.Outlook;
 import io.tallyhall.ledger.wallet.Reading;
+import io.tallyhall.ledger.wallet.Statement;
 import io.tallyhall.ledger.wallet.Terms;
 import io.tallyhall.ledger.wallet.Usage;
 import io.tallyhall.ledger.wallet.Wallet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -184,7 +186,7 @@ public final class WalletKeeper {
       }
     }
     new WalletConversion(home, purse.reachedMs).add(places, current, wallet, purse.nextSpan());
-    List<CounterKey> taken = wallet.outlook().periods();
+    Set<CounterKey> taken = new HashSet<>(wallet.outlook().periods());
     for (CreditPools.Place place : places) {
       Allotment pool = place.allotment();
       pool.dropGrants();
@@ -214,7 +216,7 @@ public final class WalletKeeper {
   void enter(Limit limit, Allotment pool, long size, @Nullable CounterKey predecessor) {
     Terms terms = termsOf(limit, pool.period(), size);
     wallet.enter(terms, predecessor, purse.nextSpan());
-    conform(terms.key(), size);
+    conform(wallet.statement(terms.key()), size);
     publish();
   }
 
@@ -271,9 +273,12 @@ public final class WalletKeeper {
   /** Must follow every change of the wallet. */
   void publish() {
     boolean rose = false;
-    for (CounterKey period : wallet.outlook().periods()) {
-      Pool before = poolOf(period).pool();
-      rose |= conform(period, before.size()) > before.cap();
+    List<Statement> statements = wallet.statements();
+    wallet.forgetFinalPeriods();
+    for (Statement statement : statements) {
+      Pool before = poolOf(statement.period()).pool();
+      conform(statement, before.size());
+      rose |= statement.reading().limit() > before.cap();
     }
     CounterKey current = wallet.outlook().current();
     if (purse.mayRest && wallet.outlook().hasOnlyASize() && (current != null || heir() == null)) {
@@ -282,19 +287,16 @@ public final class WalletKeeper {
     announce(rose);
   }
 
-  /** Returns the cap. */
-  private long conform(CounterKey period, long size) {
-    Outlook outlook = wallet.outlook();
-    Reading reading = wallet.reading(period);
-    Allotment pool = poolOf(period);
-    pool.conform(size, reading.limit(), outlook.refunded(period), reading.overage());
+  private void conform(Statement statement, long size) {
+    Reading reading = statement.reading();
+    Allotment pool = poolOf(statement.period());
+    pool.conform(size, reading.limit(), statement.refunded(), reading.overage());
     Tally tally = pool.tally();
-    tally.keptForHolds = outlook.keptForHolds(period);
-    tally.aboveItsSize = outlook.aboveItsSize(period);
+    tally.keptForHolds = statement.keptForHolds();
+    tally.aboveItsSize = statement.aboveItsSize();
     if (reading.isFinal()) {
-      wallet.forget(period);
       pool.dropTally();
-    } else if (!period.equals(outlook.current())) {
+    } else if (!statement.period().equals(wallet.outlook().current())) {
       tally.stage = Tally.Stage.CLOSED;
     } else if (wallet.needsEachCall()) {
       tally.stage = Tally.Stage.EACH_CALL;
@@ -302,7 +304,6 @@ public final class WalletKeeper {
     } else {
       tally.stage = Tally.Stage.OPEN;
     }
-    return reading.limit();
   }
 
   private void rest(@Nullable CounterKey current) {
@@ -364,7 +365,7 @@ public final class WalletKeeper {
         isBetweenPeriods ? purse.reachedMs : wallet.dueAtMs());
   }
 
-  private Allotment poolOf(CounterKey period) {
+  Allotment poolOf(CounterKey period) {
     return home.touch(period.limit(), period.periodEndMs() - 1);
   }
 }

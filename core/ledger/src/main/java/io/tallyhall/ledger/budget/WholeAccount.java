@@ -9,6 +9,7 @@ import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.wallet.Restatement;
+import io.tallyhall.ledger.wallet.Statement;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +88,13 @@ public final class WholeAccount {
         (purse, restatement) -> {
           restatement.finish();
           purse.noteKeyAt(Math.min(nowMs, purse.wallet.dueAtMs() - 1));
-          new WalletKeeper(account, purse, nowMs).publish();
+          var keeper = new WalletKeeper(account, purse, nowMs);
+          for (Statement statement : purse.wallet.statements()) {
+            if (!account.kind(statement.period().limit()).isSoft()) {
+              keeper.poolOf(statement.period()).takeWork(statement.reading());
+            }
+          }
+          keeper.publish();
         });
     return account;
   }

@@ -6,6 +6,7 @@ import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.ledger.budget.Evidence;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.SlidingLimit;
+import io.tallyhall.ledger.budget.SoftHolds;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.budget.WalletRoute;
 import io.tallyhall.ledger.limits.Blame;
@@ -105,6 +106,25 @@ public final class ClaimJudge {
     return overages == null
         ? Verdict.GRANTED
         : new Verdict(Verdict.Kind.GRANTED, 0, List.of(overages));
+  }
+
+  /** From cluster format 8: what is left of that verdict within {@link SoftHolds}. */
+  public static Verdict boundingSoftHolds(
+      Account account, Needs needs, Evidence evidence, Verdict verdict) {
+    if (verdict.kind() != Verdict.Kind.GRANTED || !needs.use().holds()) {
+      return verdict;
+    }
+    boolean unknown = false;
+    for (int i = 0; i < needs.lineCount(); i++) {
+      long shortfall =
+          SoftHolds.shortfall(
+              account, needs.limit(i), needs.timeMs(), needs.asked(account, i), evidence);
+      if (shortfall == LimitKind.DENIED) {
+        return deniedBy(i);
+      }
+      unknown |= shortfall == LimitKind.UNKNOWN;
+    }
+    return unknown ? Verdict.AGAIN : verdict;
   }
 
   /** Away from home only a proof denies, and there is none while a wallet may add to the cap. */

@@ -7,15 +7,20 @@ import io.tallyhall.ledger.limits.LimitSet;
 
 /** What pending claims will do to subjects' counters, if home grants them. */
 public interface Undecided {
-  /** Each sum stops at the greatest amount. */
-  record Sums(int claims, long taking, long freeing) {
-    public static final Sums NONE = new Sums(0, 0, 0);
+  /**
+   * Each sum stops at the greatest amount.
+   *
+   * @param holding what they would add to its holds, even where those need no room
+   */
+  record Sums(int claims, long taking, long freeing, long holding) {
+    public static final Sums NONE = new Sums(0, 0, 0, 0);
 
     Sums plus(Sums other) {
       return new Sums(
           claims + other.claims,
           Math.min(taking + other.taking, Rules.MAX_AMOUNT),
-          Math.min(freeing + other.freeing, Rules.MAX_AMOUNT));
+          Math.min(freeing + other.freeing, Rules.MAX_AMOUNT),
+          Math.min(holding + other.holding, Rules.MAX_AMOUNT));
     }
   }
 
@@ -34,6 +39,6 @@ public interface Undecided {
         : (row, limit, periodEndMs) ->
             limitSet.successors().endingIn(new CounterKey(limit, periodEndMs)).stream()
                 .map(key -> of(row, key.limit(), key.periodEndMs()))
-                .reduce(new Sums(hasRefundBefore(row, periodEndMs) ? 1 : 0, 0, 0), Sums::plus);
+                .reduce(new Sums(hasRefundBefore(row, periodEndMs) ? 1 : 0, 0, 0, 0), Sums::plus);
   }
 }

@@ -4,6 +4,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.limits.CounterKey;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
@@ -84,8 +85,14 @@ final class Books {
         it -> !key.isEmpty() && it.key.equals(key) && it.kind != Source.Kind.ROLLOVER);
   }
 
+  /** The current one is found at once. */
   Optional<Tab> findTab(@Nullable CounterKey key) {
-    return tabs.stream().filter(tab -> tab.key.equals(key)).findAny();
+    for (Tab tab : tabs.reversed()) {
+      if (tab.key.equals(key)) {
+        return Optional.of(tab);
+      }
+    }
+    return Optional.empty();
   }
 
   @Nullable Tab current() {
@@ -102,48 +109,65 @@ final class Books {
       return pinnedParts;
     }
     Parts dealt = new Parts();
-    var open = new OpenSpanDeal(current(), null);
+    OpenSpanDeal open = deal();
     for (int i = 0; i < sources.size() && !open.isDone(); i++) {
-      dealt.add(sources.get(i), open.takeOf(sources.get(i)));
+      if (sources.get(i).available() > 0) {
+        dealt.add(sources.get(i), open.partOf(sources.get(i)));
+      }
     }
     return dealt;
   }
 
+  OpenSpanDeal deal() {
+    return new OpenSpanDeal(sources, current(), pinnedParts);
+  }
+
   /** What each live source has that is neither spent nor pledged. */
   Parts spare() {
-    Parts spare = left(_ -> true);
+    Parts spare = new Parts();
+    addLeft(_ -> true, spare);
     openParts().forEach((source, part) -> spare.add(source, -part));
     return spare;
   }
 
   long spare(Source wanted) {
-    var open = new OpenSpanDeal(current(), pinnedParts);
-    for (int i = 0; !open.isDone() && wanted.paysAfter(sources.get(i)); i++) {
-      open.takeOf(sources.get(i));
-    }
-    return wanted.available() - open.takeOf(wanted);
+    return wanted.available() - deal().partOf(wanted);
   }
 
   /** Up to that much of what is spare and the tab may take. */
   Parts room(Tab tab, long most) {
     Parts room = new Parts();
-    walkRoom(tab, most, _ -> true, room::add);
+    walkRoom(tab, payersOf(tab), most, _ -> true, room::add);
     return room;
   }
 
   /** How much the tab may take of those sources. */
   long roomIn(Tab tab, Predicate<Source> wanted) {
-    return walkRoom(tab, Long.MAX_VALUE, wanted, (_, _) -> {});
+    return walkRoom(tab, payersOf(tab), Long.MAX_VALUE, wanted, (_, _) -> {});
+  }
+
+  /** The same of its size alone, for a tab that is not current. */
+  long roomInSize(Tab tab) {
+    var payers = tab.reach.sources().headSet(tab.size, true);
+    return walkRoom(tab, payers, Long.MAX_VALUE, tab.size::equals, (_, _) -> {});
+  }
+
+  private Iterable<Source> payersOf(Tab tab) {
+    return tab.isCurrent() ? sources : tab.reach.sources();
   }
 
   private long walkRoom(
-      Tab tab, long most, Predicate<Source> wanted, ObjLongConsumer<Source> action) {
-    var open = new OpenSpanDeal(current(), pinnedParts);
+      Tab tab,
+      Iterable<Source> payers,
+      long most,
+      Predicate<Source> wanted,
+      ObjLongConsumer<Source> action) {
+    OpenSpanDeal open = deal();
     long rest = Math.min(most, tab.headroom());
     long sum = 0;
-    for (int i = 0; rest > 0 && i < sources.size(); i++) {
-      Source source = sources.get(i);
-      long spare = source.available() - open.takeOf(source);
+    for (Iterator<Source> each = payers.iterator(); rest > 0 && each.hasNext(); ) {
+      Source source = each.next();
+      long spare = source.available() == 0 ? 0 : source.available() - open.partOf(source);
       long part = spare <= 0 ? 0 : Math.clamp(tab.mostOf(source), 0, Math.min(spare, rest));
       rest -= part;
       if (part > 0 && wanted.test(source)) {
@@ -181,6 +205,11 @@ final class Books {
   /** Gives each span what it lacks, in their order, for as long as the room lasts. */
   void pay(List<Span> spans, ToLongFunction<Span> lack, Parts room) {
     for (Span span : spans) {
+      if (room.sources().isEmpty()) {
+        return;
+      } else if (lack.applyAsLong(span) <= 0) {
+        continue;
+      }
       Parts dealt = room.first(lack.applyAsLong(span));
       dealt.forEach((source, part) -> room.add(source, -part));
       dealt.sources().stream().filter(it -> room.of(it) == 0).forEach(room.sources()::remove);
@@ -195,7 +224,8 @@ final class Books {
   /** Closes the open span, if there is one, and opens another in the same tab. */
   void closeSpan(long nextSpan) {
     Tab current = current();
-    leaveCurrent(nextSpan);
+    // What it leaves is forgotten at once, and only a soft tab draws on it first.
+    leaveCurrent(nextSpan, current != null && current.soft);
     if (current != null) {
       makeCurrent(current);
     }
@@ -216,13 +246,19 @@ final class Books {
 
   /** Closes the open span, if there is one, and notes what its tab leaves. */
   void leaveCurrent(long nextSpan) {
+    leaveCurrent(nextSpan, true);
+  }
+
+  private void leaveCurrent(long nextSpan, boolean notesItsReach) {
     takeNumber(nextSpan);
     Tab tab = current();
     if (tab != null) {
       Span open = tab.spans.getLast();
       Parts dealt = openParts();
       unpinOpenSpan();
-      left(tab::maySpend).forEach(tab.reach::add);
+      if (notesItsReach) {
+        addLeft(tab::maySpend, tab.reach);
+      }
       tab.stage = Tab.Stage.REPLACED;
       open.addPaid(-open.paid());
       dealt.forEach(open::draw);
@@ -245,9 +281,14 @@ final class Books {
   }
 
   boolean isInUse(long number) {
-    return tabs.stream()
-        .flatMap(tab -> tab.spansOf(number).stream())
-        .anyMatch(span -> span.number == number && !span.isEmpty());
+    for (Tab tab : tabs) {
+      if (!tab.spans.isEmpty()
+          && tab.spans.getLast().number >= number
+          && tab.spansOf(number).stream().anyMatch(it -> it.number == number && !it.isEmpty())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** {@link Answer#NEVER} if no credit will expire. */
@@ -267,13 +308,11 @@ final class Books {
     spanNumber = nextSpan;
   }
 
-  private Parts left(Predicate<Source> wanted) {
-    Parts left = new Parts();
+  private void addLeft(Predicate<Source> wanted, Parts left) {
     for (Source source : sources) {
       if (wanted.test(source)) {
         left.add(source, source.available());
       }
     }
-    return left;
   }
 }

@@ -1,10 +1,12 @@
 package io.tallyhall.ledger.wallet;
 
+import io.tallyhall.api.Answer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Drops the detail that no later event can ask for. It changes no amount, now or later. */
@@ -12,9 +14,35 @@ record Folding(Books books) {
   /** Of grants that can pay nothing more, so that a resend of one still replays. */
   static final int REMEMBERED_KEYS = 1_000;
 
+  private static final int RETURNABLE_CREDITS = 1_000;
+
   void fold(long oldestKeysSpan, long oldestPeriodMs) {
     books.tabs.forEach(tab -> fold(tab, oldestKeysSpan));
     dropSources(oldestPeriodMs);
+  }
+
+  /**
+   * A period that never ends would keep every credit that it has spent, for a raise to give back.
+   * This leaves it the latest, and a raise beyond those stays free as size.
+   */
+  void forgetOldCredits(long oldestKeysSpan) {
+    for (Tab tab : books.tabs) {
+      if (tab.key.periodEndMs() == Answer.NEVER && isFolded(tab, oldestKeysSpan)) {
+        NavigableSet<Source> payers = tab.spans.getFirst().parts.sources();
+        payers.stream()
+            .filter(it -> it.isCredit() && it.kind != Source.Kind.ROLLOVER && it.left == 0)
+            .sorted(Comparator.comparingLong(it -> -it.serial))
+            .skip(RETURNABLE_CREDITS)
+            .toList()
+            .forEach(payers::remove);
+      }
+    }
+  }
+
+  private static boolean isFolded(Tab tab, long oldestKeysSpan) {
+    return tab.spans.size() > 1
+        && tab.spans.getFirst().holds() == 0
+        && endsBy(tab.spans, 0, oldestKeysSpan);
   }
 
   /** A hold's end may relieve any later span, so only those before the first hold can fold. */
@@ -47,12 +75,13 @@ record Folding(Books books) {
   }
 
   private void dropSources(long oldestPeriodMs) {
-    Set<Source> needed = new TreeSet<>();
+    Set<Source> needed = new HashSet<>();
     books.spans().forEach(span -> needed.addAll(span.parts.sources()));
     books.tabs.forEach(tab -> needed.add(tab.size));
+    Set<Long> families = books.tabs.stream().map(tab -> tab.family).collect(Collectors.toSet());
     List<Source> idle =
         books.sources.stream()
-            .filter(source -> !needed.contains(source) && !mayYetPay(source))
+            .filter(source -> !needed.contains(source) && !mayYetPay(source, families))
             .filter(it -> it.kind != Source.Kind.PLAIN_GRANT || it.grantedInMs < oldestPeriodMs)
             .sorted(Comparator.comparingLong(it -> it.isLive() ? it.fromSpan : it.untilSpan))
             .collect(Collectors.toCollection(ArrayList::new));
@@ -61,19 +90,24 @@ record Folding(Books books) {
         .forEach(it -> it.idleSerial = ++books.lastSerial);
     idle.sort(Comparator.comparingLong(source -> -source.idleSerial));
     int remembered = 0;
+    Set<Source> dropped = new HashSet<>();
     for (Source source : idle) {
       boolean hasKey = !source.key.isEmpty() && source.kind != Source.Kind.ROLLOVER;
       if (!hasKey || ++remembered > REMEMBERED_KEYS) {
-        books.sources.remove(source);
-        books.tabs.forEach(tab -> tab.reach.sources().remove(source));
+        dropped.add(source);
       }
+    }
+    if (!dropped.isEmpty()) {
+      books.sources.removeIf(dropped::contains);
+      books.tabs.forEach(tab -> tab.reach.sources().removeIf(dropped::contains));
     }
   }
 
-  private boolean mayYetPay(Source source) {
+  /** For a source that is no tab's size. */
+  private static boolean mayYetPay(Source source, Set<Long> families) {
     return source.isLive()
         && (source.isCredit()
             ? source.left > 0 || source.kind == Source.Kind.ROLLOVER
-            : books.tabs.stream().anyMatch(tab -> tab.maySpend(source)));
+            : !source.isSize() && families.contains(source.family));
   }
 }

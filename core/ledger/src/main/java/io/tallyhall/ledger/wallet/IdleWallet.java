@@ -20,10 +20,11 @@ public final class IdleWallet {
   }
 
   private static void end(Wallet idle, Span span, long work) {
+    // Cluster format 7 could leave a negative sum of holds, after thousands of huge records.
     idle.count(
         span.tab.key,
         span.number,
-        new Usage(work, -span.held(), -span.holds()),
+        new Usage(work, -Math.max(0, span.held()), -span.holds()),
         idle.leastNextSpan());
   }
 }

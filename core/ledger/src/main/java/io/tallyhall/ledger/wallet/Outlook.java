@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link Wallet} is busy with, and what may yet happen in it. It changes nothing. */
 public final class Outlook {
+  private static final int TAB_WEIGHT = 8;
+
   private final Books books;
 
   Outlook(Books books) {
@@ -28,6 +30,21 @@ public final class Outlook {
   /** {@link Answer#NEVER} if no credit will expire. */
   public long creditEndsAtMs() {
     return books.creditEndsAtMs();
+  }
+
+  /** When credit or the current period next ends. Other periods' ends move no amount. */
+  public long sourcesEndAtMs() {
+    Tab current = books.current();
+    return Math.min(creditEndsAtMs(), current == null ? Answer.NEVER : current.key.periodEndMs());
+  }
+
+  /** About how many things one event visits. */
+  public long weight() {
+    long weight = books.sources.size();
+    for (Tab tab : books.tabs) {
+      weight += TAB_WEIGHT + tab.spans.size() + tab.reach.sources().size();
+    }
+    return weight;
   }
 
   /** The most that grants can pay for the open span. */
@@ -104,28 +121,8 @@ public final class Outlook {
 
   /** With what has been refunded. */
   public long work(CounterKey period) {
-    return refunded(period) + tab(period).sum(span -> span.work());
-  }
-
-  /** The room that refunds have added to that period's limit. */
-  public long refunded(CounterKey period) {
-    return tab(period).refunded;
-  }
-
-  /**
-   * The part of that period's limit that ended grants have pledged, and only their holds may use.
-   */
-  public long keptForHolds(CounterKey period) {
-    return tab(period).totals.holding.stream().mapToLong(Outlook::endedPledges).sum();
-  }
-
-  private static long endedPledges(Span span) {
-    return span.parts.last(span.paid() - span.used()).only(it -> !it.isLive()).sum();
-  }
-
-  /** By how much its usage keeps its limit above a cut. */
-  public long aboveItsSize(CounterKey period) {
-    return Math.max(0, -tab(period).size.left);
+    Tab tab = books.findTab(period).orElseThrow();
+    return tab.refunded + tab.totals.work;
   }
 
   public boolean knowsCredit() {
@@ -146,9 +143,5 @@ public final class Outlook {
 
   private Stream<Source> live() {
     return books.sources.stream().filter(Source::isLive);
-  }
-
-  private Tab tab(CounterKey period) {
-    return books.findTab(period).orElseThrow();
   }
 }

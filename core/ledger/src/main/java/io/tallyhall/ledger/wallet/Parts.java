@@ -1,7 +1,7 @@
 package io.tallyhall.ledger.wallet;
 
 import io.tallyhall.api.Rules;
-import java.util.Iterator;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -45,8 +45,12 @@ final class Parts {
   }
 
   boolean hasAny(Predicate<Source> wanted) {
-    return amounts.entrySet().stream()
-        .anyMatch(it -> it.getValue() > 0 && wanted.test(it.getKey()));
+    for (Map.Entry<Source, Long> part : amounts.entrySet()) {
+      if (part.getValue() > 0 && wanted.test(part.getKey())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Parts only(Predicate<Source> wanted) {
@@ -59,21 +63,21 @@ final class Parts {
 
   /** Up to that much in all, from the sources that pay first. */
   Parts first(long amount) {
-    return sum() < Math.min(amount, Rules.MAX_AMOUNT) ? only(_ -> true) : deal(amount, sources());
+    return deal(amount, amounts);
   }
 
   /** Up to that much in all, from the sources that pay last. */
   Parts last(long amount) {
-    return deal(amount, sources().reversed());
+    return deal(amount, amounts.reversed());
   }
 
-  private Parts deal(long amount, Iterable<Source> order) {
+  private static Parts deal(long amount, Map<Source, Long> inOrder) {
     Parts dealt = new Parts();
     long rest = amount;
-    for (Iterator<Source> each = order.iterator(); rest > 0 && each.hasNext(); ) {
-      Source source = each.next();
-      long part = Math.clamp(of(source), 0, rest);
-      dealt.add(source, part);
+    for (var each = inOrder.entrySet().iterator(); rest > 0 && each.hasNext(); ) {
+      Map.Entry<Source, Long> entry = each.next();
+      long part = Math.clamp(entry.getValue(), 0, rest);
+      dealt.add(entry.getKey(), part);
       rest -= part;
     }
     return dealt;

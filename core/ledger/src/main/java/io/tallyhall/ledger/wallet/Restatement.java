@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.wallet;
 
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.limits.CounterKey;
 import java.util.HashMap;
 import java.util.List;
@@ -107,6 +108,12 @@ public final class Restatement {
       }
     }
     new Settlement(books).run();
+    for (Tab tab : books.tabs) {
+      // Overage stops at the greatest amount.
+      for (Span span : tab.spans.reversed()) {
+        span.add(Usage.ofWork(-Math.clamp(tab.debt() - Rules.MAX_AMOUNT, 0, span.debt())));
+      }
+    }
   }
 
   private Tab tab(CounterKey period) {

@@ -1,24 +1,46 @@
 package io.tallyhall.ledger.wallet;
 
 import io.tallyhall.api.Rules;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Follows every event, so that no room lies idle beside a debt or a grant that it could pay. */
-record Settlement(Books books) {
+final class Settlement {
   private record Figures(long sizeLeft, long rolled, long debt) {}
+
+  private final Books books;
+
+  /** Whether room has come free since the oldest debt last had its turn. */
+  private boolean hasFreed;
+
+  Settlement(Books books) {
+    this.books = books;
+  }
 
   void run() {
     List<Tab> tabs = books.tabs.stream().filter(tab -> !tab.isFinal()).toList();
+    Map<Source, Tab> lastBySize = new HashMap<>();
+    tabs.forEach(tab -> lastBySize.put(tab.size, tab));
     if (books.isOpenSpanPinned()) {
-      settleAll(tabs.stream().filter(tab -> !tab.isCurrent()).toList());
+      settleAll(tabs.stream().filter(tab -> !tab.isCurrent()).toList(), lastBySize);
       // Or an older debt would take what the open span lets go, before grants that pay sooner.
       tabs.stream().filter(Tab::isCurrent).forEach(this::relieveBySize);
       books.unpinOpenSpan();
     }
-    settleAll(tabs);
+    settleAll(tabs, lastBySize);
+    Set<Source> sizesInUse = new HashSet<>();
+    for (Tab tab : books.tabs) {
+      if (tab.isRunning() || tab.holds() > 0) {
+        sizesInUse.add(tab.size);
+      }
+    }
     for (Tab tab : tabs) {
       tab.dropEmptySpans();
-      boolean waits = tab.holds() > 0 || (tab.awaitedHolds > 0 && mayYetBePaid(tab));
+      boolean waits = tab.holds() > 0 || (tab.awaitedHolds > 0 && mayYetBePaid(tab, sizesInUse));
       if (!waits) {
         tab.awaitedHolds = 0;
         tab.stage = tab.isRunning() ? tab.stage : Tab.Stage.FINAL;
@@ -29,20 +51,23 @@ record Settlement(Books books) {
   /**
    * A size gets more only from the tabs that share it, or back from the balance unless it is cut.
    */
-  private boolean mayYetBePaid(Tab tab) {
+  private static boolean mayYetBePaid(Tab tab, Set<Source> sizesInUse) {
     boolean isSpentForGood =
-        (tab.size.left < 0 || tab.size.rolled == 0)
-            && books.tabs.stream()
-                .noneMatch(it -> it.size.equals(tab.size) && (it.isRunning() || it.holds() > 0));
+        (tab.size.left < 0 || tab.size.rolled == 0) && !sizesInUse.contains(tab.size);
     return tab.mayCallBack()
         && (!isSpentForGood || tab.reach.hasAny(it -> it.isLive() && !it.isSize()));
   }
 
-  private void settleAll(List<Tab> tabs) {
+  private void settleAll(List<Tab> tabs, Map<Source, Tab> lastBySize) {
     List<Figures> before;
     do {
       before = figures(tabs);
-      tabs.forEach(this::settle);
+      List<Tab> debtors = new ArrayList<>();
+      for (Tab tab : tabs) {
+        settle(tab, debtors);
+        // A size rolls over only after every tab that shares it has had its turn.
+        rollOver(tab.size, tab.equals(lastBySize.get(tab.size)));
+      }
     } while (!before.equals(figures(tabs)));
   }
 
@@ -52,7 +77,8 @@ record Settlement(Books books) {
         .toList();
   }
 
-  private void settle(Tab tab) {
+  /** {@code debtors} are the earlier tabs that have had their turn and still have a debt. */
+  private void settle(Tab tab, List<Tab> debtors) {
     Source size = tab.size;
     if (tab.soft
         && tab.isCurrent()
@@ -62,12 +88,23 @@ record Settlement(Books books) {
       unpledge(tab, Rules.MAX_AMOUNT);
     }
     relieveBySize(tab);
-    // The grants that this has freed pay the oldest debt first.
-    books.tabs.subList(0, books.tabs.indexOf(tab) + 1).stream()
-        .filter(it -> !it.isFinal() && it.debt() > 0)
-        .forEach(this::repay);
+    if (hasFreed) {
+      // The grants that this has freed pay the oldest debt first.
+      hasFreed = false;
+      debtors.forEach(this::repay);
+      debtors.removeIf(debtor -> debtor.debt() <= 0);
+    }
+    if (tab.debt() > 0) {
+      repay(tab);
+    }
+    if (tab.debt() > 0) {
+      debtors.add(tab);
+    }
+  }
+
+  private void rollOver(Source size, boolean hasHadAllTurns) {
     size.lapsed = Math.min(size.lapsed, Math.max(0, size.left));
-    if (size.rollsUpTo > 0 && size.left > size.lapsed && isLastToShareItsSize(tab)) {
+    if (size.rollsUpTo > 0 && size.left > size.lapsed && hasHadAllTurns) {
       // Work that came while a hold was open must make no room for what that hold frees.
       long balance = books.rolledOver() + books.rolloverUsedByCurrent();
       long most = Math.min(size.rollsUpTo - balance, size.rollsAtMost - size.rolled);
@@ -79,8 +116,9 @@ record Settlement(Books books) {
 
   private void relieveBySize(Tab tab) {
     Source size = tab.size;
-    new Relief(size, tab.isCurrent() ? size.left : books.roomIn(tab, size::equals), tab.spans)
-        .apply();
+    long before = size.left;
+    new Relief(size, tab.isCurrent() ? size.left : books.roomInSize(tab), tab.spans).apply();
+    hasFreed |= size.left != before;
   }
 
   private void repay(Tab tab) {
@@ -92,13 +130,6 @@ record Settlement(Books books) {
       freed.set(tab.size, Math.clamp(tab.size.left, 0, freed.of(tab.size)));
       books.pay(tab.spans, Span::debt, freed);
     }
-  }
-
-  /** A size rolls over only after every tab that shares it has had its turn. */
-  private boolean isLastToShareItsSize(Tab tab) {
-    return books.tabs.stream()
-        .skip(books.tabs.indexOf(tab) + 1L)
-        .noneMatch(later -> !later.isFinal() && later.size.equals(tab.size));
   }
 
   /** How much of its size the tab can fetch back out of the rollover balance. */
@@ -123,6 +154,7 @@ record Settlement(Books books) {
   Parts unpledge(Tab tab, long amount) {
     Parts freed = books.pledges(tab.totals.holding.stream()).last(amount);
     Parts rest = freed.first(amount);
+    hasFreed |= !freed.sources().isEmpty();
     for (Span span : tab.spans.reversed()) {
       Parts pledges = books.pledges(span);
       for (Source source : pledges.sources()) {
@@ -136,6 +168,7 @@ record Settlement(Books books) {
 
   private void roll(Source size, long amount) {
     if (amount != 0) {
+      hasFreed = true;
       size.left -= amount;
       size.rolled += amount;
       books.rollover().left += amount;

@@ -64,7 +64,9 @@ final class Tab {
     this.size = size;
   }
 
-  /** Nothing bounds the sum of a soft limit's holds, so it may even have wrapped around. */
+  /**
+   * Before cluster format 8 nothing bounded a soft limit's holds, so their sum may have wrapped.
+   */
   static long bounded(long held) {
     return held < 0 ? Rules.MAX_AMOUNT : Math.min(held, Rules.MAX_AMOUNT);
   }
@@ -140,11 +142,15 @@ final class Tab {
   }
 
   void dropEmptySpans() {
-    for (int i = spans.size() - (isCurrent() ? 2 : 1); i >= 0; i--) {
-      if (spans.get(i).isEmpty()) {
-        totals.leaveOut(spans.remove(i));
-      }
-    }
+    Span open = isCurrent() ? spans.getLast() : null;
+    spans.removeIf(
+        span -> {
+          boolean drops = span.isEmpty() && !span.equals(open);
+          if (drops) {
+            totals.leaveOut(span);
+          }
+          return drops;
+        });
   }
 
   void noteSpare(Source source, long more) {
@@ -155,15 +161,26 @@ final class Tab {
 
   /** Where a key with that number lies, newest first. Only an {@link Opening} makes two. */
   List<Span> spansOf(long keysNumber) {
-    long number = Math.max(keysNumber, firstSpan);
-    int end = spans.size();
-    while (end > 0 && spans.get(end - 1).number > number) {
-      end--;
-    }
+    int end = countThrough(Math.max(keysNumber, firstSpan));
     int start = end;
     while (start > 0 && spans.get(start - 1).number == spans.get(end - 1).number) {
       start--;
     }
     return List.copyOf(spans.subList(start, end).reversed());
+  }
+
+  /** How many spans have that number or a lower one. */
+  private int countThrough(long number) {
+    int low = 0;
+    int high = spans.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (spans.get(middle).number <= number) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }

@@ -106,6 +106,16 @@ public final class Wallet {
   }
 
   /**
+   * In place of {@link #applyNextDue} for each end until then, which must be before {@link
+   * Outlook#sourcesEndAtMs}. Returns the last of them.
+   */
+  public long endReplacedPeriods(long throughMs) {
+    long lastMs = Endings.endReplacedPeriods(books, throughMs);
+    settle();
+    return lastMs;
+  }
+
+  /**
    * Counts a call, whose key is new or has a hold. What a hard limit holds must fit in its {@link
    * #room}. Calls on the open span may come as one sum, except while it {@link #needsEachCall}.
    */
@@ -130,14 +140,13 @@ public final class Wallet {
     new Folding(books).fold(oldestKeysSpan, oldestPeriodMs);
   }
 
-  /** Drops a final period, and returns its last reading. */
-  public Reading forget(CounterKey period) {
-    Reading last = reading(period);
-    if (!last.isFinal()) {
-      throw new AssertionError(period + " is not final");
-    }
-    books.tabs.remove(tab(period));
-    return last;
+  /** Ahead of {@link #fold}, lets it drop the oldest spent credits of a period that never ends. */
+  public void forgetOldCredits(long oldestKeysSpan) {
+    new Folding(books).forgetOldCredits(oldestKeysSpan);
+  }
+
+  public void forgetFinalPeriods() {
+    books.tabs.removeIf(Tab::isFinal);
   }
 
   /** Drops its period and ends its spent credit, if it {@link Outlook#hasOnlyASize}. */
@@ -191,7 +200,29 @@ public final class Wallet {
   }
 
   public Reading reading(CounterKey period) {
-    Tab tab = tab(period);
+    return reading(tab(period));
+  }
+
+  public Statement statement(CounterKey period) {
+    return statement(tab(period));
+  }
+
+  /** Of all the periods that it has not forgotten, the current one last. */
+  public List<Statement> statements() {
+    return books.tabs.stream().map(this::statement).toList();
+  }
+
+  private Statement statement(Tab tab) {
+    long kept = 0;
+    for (Span span : tab.totals.holding) {
+      if (span.parts.hasAny(it -> !it.isLive())) {
+        kept += span.parts.last(span.paid() - span.used()).only(it -> !it.isLive()).sum();
+      }
+    }
+    return new Statement(tab.key, reading(tab), tab.refunded, kept, Math.max(0, -tab.size.left));
+  }
+
+  private Reading reading(Tab tab) {
     long room =
         tab.isCurrent() || tab.debt() > 0
             ? books.roomIn(tab, source -> tab.isCurrent() || !source.isCredit())

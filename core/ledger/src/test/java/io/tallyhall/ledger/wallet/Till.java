@@ -81,9 +81,10 @@ final class Till {
     if (habit == Habit.TIDY) {
       for (Terms period : periods) {
         if (reading(period).isFinal()) {
-          forgotten.computeIfAbsent(period.key(), wallet::forget);
+          forgotten.computeIfAbsent(period.key(), wallet::reading);
         }
       }
+      wallet.forgetFinalPeriods();
       wallet.fold(oldestKeysSpan, Long.MAX_VALUE);
       wallet = wallet.copy();
     }
