@@ -13,7 +13,8 @@ public record Environment(
     Memory memory,
     Zones zones,
     BootNote.Shelf bootNotes,
-    AlertReceiver alerts) {
+    AlertReceiver alerts,
+    Faults faults) {
   public Environment(
       Clock clock,
       Timers timers,
@@ -31,26 +32,32 @@ public record Environment(
         Memory.PLAIN,
         Zones.UTC_ONLY,
         BootNote.Shelf.NONE,
-        AlertReceiver.NONE);
+        AlertReceiver.NONE,
+        Faults.FATAL);
   }
 
   public Environment withWorkers(Workers other) {
     return new Environment(
-        clock, timers, random, network, disk, other, memory, zones, bootNotes, alerts);
+        clock, timers, random, network, disk, other, memory, zones, bootNotes, alerts, faults);
   }
 
   public Environment withZones(Zones table) {
     return new Environment(
-        clock, timers, random, network, disk, workers, memory, table, bootNotes, alerts);
+        clock, timers, random, network, disk, workers, memory, table, bootNotes, alerts, faults);
   }
 
   public Environment withBootNotes(BootNote.Shelf shelf) {
     return new Environment(
-        clock, timers, random, network, disk, workers, memory, zones, shelf, alerts);
+        clock, timers, random, network, disk, workers, memory, zones, shelf, alerts, faults);
   }
 
   public Environment withAlerts(AlertReceiver receiver) {
     return new Environment(
-        clock, timers, random, network, disk, workers, memory, zones, bootNotes, receiver);
+        clock, timers, random, network, disk, workers, memory, zones, bootNotes, receiver, faults);
+  }
+
+  public Environment withFaults(Faults policy) {
+    return new Environment(
+        clock, timers, random, network, disk, workers, memory, zones, bootNotes, alerts, policy);
   }
 }

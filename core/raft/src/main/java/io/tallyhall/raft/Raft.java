@@ -74,6 +74,9 @@ public interface Raft {
    */
   @Nullable Entry nextCommitted();
 
+  /** The entry that {@link #nextCommitted} has just given could not be applied. */
+  void takeBackApplied();
+
   /** It has been nominated, has just asked for votes, or leads and does not serve yet. */
   boolean isAboutToLead();
 

@@ -34,18 +34,19 @@ final class NodeContext extends TurnScheduler {
       Environment environment,
       AgreedClock agreedClock,
       KeyRecords records,
+      EntryRecords entryRecords,
       RangeMessenger messenger,
       IntSupplier clusterFormat,
       LongSupplier clusterId,
       RangeService service) {
     super(environment, agreedClock);
     this.random = environment.random();
-    this.records = records;
+    this.records = new LeadersRecords(records, entryRecords, containment());
     this.messenger = messenger;
     this.clusterFormat = clusterFormat;
     this.clusterId = clusterId;
     this.service = service;
-    alerts = new AlertLine(environment.alerts());
+    alerts = new AlertLine(environment.alerts(), containment());
   }
 
   void start(StateBudget budget, int mostExpiringAtOnce) {
@@ -105,7 +106,7 @@ final class NodeContext extends TurnScheduler {
 
   @Override
   public void redispatch(RangeAttempt attempt) {
-    soon(() -> service.dispatch(attempt.anew(), false));
+    soonForNoLeader(() -> service.dispatch(attempt.anew(), false));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tallyhall.range;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.ledger.CommandRows;
 import io.tallyhall.ledger.Ledger;
@@ -7,14 +9,19 @@ import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.ledger.Version1;
 import io.tallyhall.range.periods.NodeCalendar;
 import io.tallyhall.replication.StateMachine;
-import io.tallyhall.storage.KeyRecords;
 import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a node's replicas of ranges, and has what they share while they apply their logs. */
 public final class RangeMachines implements StateMachine.Factory {
-  private final RangeService service;
-  private final KeyRecords records;
+  /** Null {@link #aside}. */
+  private final @Nullable RangeService service;
+
+  private final EntryRecords records;
+  private final LongConsumer restoredAt;
+  private final NodeCalendar calendar;
   private final Version1 version1;
   private final CommandRows rows = new CommandRows();
 
@@ -23,7 +30,13 @@ public final class RangeMachines implements StateMachine.Factory {
 
   private long checkpointsWanted;
 
-  RangeMachines(RangeService service, KeyRecords records, NodeCalendar calendar) {
+  RangeMachines(
+      @Nullable RangeService service,
+      EntryRecords records,
+      LongConsumer restoredAt,
+      NodeCalendar calendar) {
+    this.restoredAt = restoredAt;
+    this.calendar = calendar;
     this.service = service;
     this.records = records;
     version1 = new Version1(calendar, this::wantCheckpoint);
@@ -31,12 +44,17 @@ public final class RangeMachines implements StateMachine.Factory {
 
   @Override
   public StateMachine empty(Bounds bounds) {
-    return new RangeMachine(new Ledger(bounds, records::put), this);
+    return new RangeMachine(new Ledger(bounds, records), this);
   }
 
   @Override
   public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
-    return new RangeMachine(LedgerImage.restore(bounds, records::put, version1, pieces), this);
+    return new RangeMachine(LedgerImage.restore(bounds, records, version1, pieces), this);
+  }
+
+  @Override
+  public StateMachine.Factory aside() {
+    return new RangeMachines(null, new EntryRecords((_, _, _, _) -> {}), _ -> {}, calendar);
   }
 
   @Override
@@ -54,7 +72,17 @@ public final class RangeMachines implements StateMachine.Factory {
   }
 
   RangeService service() {
-    return service;
+    return requireNonNull(service);
+  }
+
+  EntryRecords records() {
+    return records;
+  }
+
+  void afterMerge() {
+    if (service != null) {
+      service.afterMerge();
+    }
   }
 
   CommandRows rows() {
@@ -71,6 +99,6 @@ public final class RangeMachines implements StateMachine.Factory {
   }
 
   void noteRestore(long stampMs) {
-    records.restoredAt(stampMs);
+    restoredAt.accept(stampMs);
   }
 }

@@ -2,7 +2,9 @@ package io.tallyhall.range;
 
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Faults;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.range.leader.Containment;
 import io.tallyhall.range.leader.FairTickets;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.ProposalPipeline;
@@ -32,6 +34,7 @@ abstract class TurnScheduler implements LeaderContext {
   private final AgreedClock agreedClock;
   private final NodeCalendar calendar;
   private final FairTickets tickets;
+  private final Containment containment;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> nextTurnTasks = new ArrayList<>();
   private final List<Runnable> awaitingTime = new ArrayList<>();
@@ -51,8 +54,14 @@ abstract class TurnScheduler implements LeaderContext {
   TurnScheduler(Environment node, AgreedClock agreedClock) {
     this.node = node;
     this.agreedClock = agreedClock;
+    this.containment = new Containment(node.faults(), node.timers());
     this.calendar = new NodeCalendar(node.zones());
     this.tickets = new FairTickets(new ChangeTickets(node.random().nextLong()));
+  }
+
+  @Override
+  public Containment containment() {
+    return containment;
   }
 
   @Override
@@ -85,29 +94,45 @@ abstract class TurnScheduler implements LeaderContext {
   @Override
   public void afterAwaitingTime(Runnable task) {
     // The answer or the heartbeat that ends the wait brings a turn.
-    awaitingTime.add(task);
+    awaitingTime.add(containment.forLeader(task));
   }
 
   @Override
   public void soon(Runnable task) {
+    soonForNoLeader(containment.forLeader(task));
+  }
+
+  /** Such a task runs whatever becomes of the leader that asked for it. */
+  void soonForNoLeader(Runnable task) {
     tasks.add(task);
     requestFlush();
   }
 
   @Override
   public <T> void inWorker(Supplier<T> job, Consumer<T> done) {
-    node.workers().submit(Workers.Lane.FEED, job::get, done, DiskFailures::stopUnlessFull);
+    Workers.Job<Runnable> contained =
+        () -> {
+          try {
+            T result = job.get();
+            return () -> done.accept(result);
+          } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            return () -> Faults.rethrow(e);
+          }
+        };
+    node.workers()
+        .submit(Workers.Lane.FEED, contained, containment.forCall(), DiskFailures::stopUnlessFull);
   }
 
   @Override
   public void nextTurn(Runnable task) {
-    nextTurnTasks.add(task);
+    nextTurnTasks.add(containment.forLeader(task));
     requestFlush();
   }
 
   @Override
   public void nextMillisecond(Runnable task) {
-    node.timers().after(1, () -> soon(task));
+    Runnable guarded = containment.forLeader(task);
+    node.timers().after(1, () -> soonForNoLeader(guarded));
   }
 
   @Override

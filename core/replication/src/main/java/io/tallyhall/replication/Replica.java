@@ -38,6 +38,14 @@ public interface Replica {
     action.run();
   }
 
+  /**
+   * Takes no more proposals. Once those made are applied, the machine is told to follow and to lead
+   * again, with no election.
+   */
+  default void leadAnew() {
+    throw new AssertionError("this replica cannot lead anew");
+  }
+
   /** Only while {@link #canPropose}. Never applies the command before returning. */
   void propose(byte[] command, Object proposal);
 }

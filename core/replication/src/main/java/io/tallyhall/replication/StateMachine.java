@@ -32,6 +32,14 @@ public interface StateMachine {
     default long oldDataRead() {
       return 0;
     }
+
+    /**
+     * For one worker that applies entries a second time. Its machines put no records, and share
+     * nothing with the node.
+     */
+    default Factory aside() {
+      return this;
+    }
   }
 
   /**
@@ -106,6 +114,14 @@ public interface StateMachine {
   /** What each child would be given of the position's workspace, however a split cuts it. */
   default long copyBytes(Position position) {
     return 0;
+  }
+
+  /**
+   * Applying an entry has thrown. Nothing that the entry has done may leave this machine, and only
+   * {@link #follow} comes after this. Returns the workspace whose command it was, or "".
+   */
+  default String spoil() {
+    return "";
   }
 
   /** The machine itself, if this only wraps one. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -32,33 +33,49 @@ final class Tally implements StateMachine {
     boolean moved;
   }
 
+  /** Stand for a key where a release throws at these. */
+  static final long AT_A_SPLIT = -1;
+
+  static final long AT_A_MERGE = -2;
+
   static final long HEAP_BYTES_PER_KEY = 10_000;
 
   /** From this key on, each makes a piece of the image larger than any frame may be. */
   static final long FIRST_HUGE_KEY = 1L << 40;
 
-  record Maker(KeyRecords records) implements Factory {
+  /** What a faulty release throws, once it has half applied the command. */
+  static final class Poisoned extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** A faulty release throws at the keys that {@code poison} picks. */
+  record Maker(@Nullable KeyRecords records, LongPredicate poison) implements Factory {
+    @Override
+    public Factory aside() {
+      return new Maker(null, poison);
+    }
+
     @Override
     public StateMachine empty(Bounds bounds) {
-      return new Tally(bounds, records, new TreeSet<>());
+      return new Tally(bounds, this, new TreeSet<>());
     }
 
     @Override
     public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
       TreeSet<Long> keys = new TreeSet<>();
       pieces.forEachRemaining(piece -> keys.addAll(new ByteReader(piece).list(Tally::readKey)));
-      return new Tally(bounds, records, keys);
+      return new Tally(bounds, this, keys);
     }
   }
 
   final NavigableSet<Long> keys;
   Bounds bounds;
   @Nullable Replica leading;
-  private final KeyRecords records;
+  private final Maker maker;
 
-  private Tally(Bounds bounds, KeyRecords records, NavigableSet<Long> keys) {
+  private Tally(Bounds bounds, Maker maker, NavigableSet<Long> keys) {
     this.bounds = bounds;
-    this.records = records;
+    this.maker = maker;
     this.keys = keys;
   }
 
@@ -84,8 +101,11 @@ final class Tally implements StateMachine {
     boolean owned = bounds.contains(position(key));
     if (owned) {
       assertThat(keys.add(key)).as("key %d is applied once", key).isTrue();
-      records.put(
-          position(key), TestCluster.RECORD_TIME_MS, command, command.length - in.remaining());
+      throwIfPoisoned(key);
+      if (maker.records != null) {
+        maker.records.put(
+            position(key), TestCluster.RECORD_TIME_MS, command, command.length - in.remaining());
+      }
     }
     if (proposal instanceof Outcome outcome) {
       outcome.added = owned;
@@ -100,9 +120,10 @@ final class Tally implements StateMachine {
       TreeSet<Long> handed = new TreeSet<>(keys);
       handed.removeIf(key -> !child.contains(position(key)));
       keys.removeAll(handed);
-      machines.add(new Tally(child, records, handed));
+      machines.add(new Tally(child, maker, handed));
     }
     bounds = new Bounds(bounds.first(), children.getFirst().first().previous());
+    throwIfPoisoned(AT_A_SPLIT);
     return machines;
   }
 
@@ -113,8 +134,15 @@ final class Tally implements StateMachine {
 
   @Override
   public void absorb(Bounds right, Iterator<byte[]> image) {
-    keys.addAll(((Tally) new Maker(records).restore(right, image)).keys);
+    keys.addAll(((Tally) maker.restore(right, image)).keys);
     bounds = new Bounds(bounds.first(), right.last());
+    throwIfPoisoned(AT_A_MERGE);
+  }
+
+  private void throwIfPoisoned(long key) {
+    if (maker.poison.test(key)) {
+      throw new Poisoned();
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Faults;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.platform.fake.FakeMachine;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ final class TestNode implements Peers, ReplicaListener {
 
   boolean callsWait;
 
+  /** The keys at which its release throws. */
+  LongPredicate poison = _ -> false;
+
   boolean besideEarlierRelease;
 
   /** It takes no turns, and its clocks stand still. */
@@ -61,10 +66,10 @@ final class TestNode implements Peers, ReplicaListener {
   void start() {
     try {
       var past = new PastRuns(!machine.disk().list().isEmpty(), false, false);
-      Environment environment = machine.environment();
+      Environment environment = machine.environment().withFaults(TestNode::containPoison);
       records =
           RecordStore.open(environment, StorageSettings.TINY, machine.clock(), () -> 86_400_000);
-      var maker = new Tally.Maker(records);
+      var maker = new Tally.Maker(records, key -> poison.test(key));
       host =
           ReplicaHost.open(
               environment,
@@ -79,6 +84,12 @@ final class TestNode implements Peers, ReplicaListener {
       host.listen(this);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void containPoison(String effect, Throwable cause) {
+    if (!(cause instanceof Tally.Poisoned)) {
+      Faults.FATAL.contain(effect, cause);
     }
   }
 
@@ -148,8 +159,10 @@ final class TestNode implements Peers, ReplicaListener {
   /** The machines here that own the key. */
   Stream<Tally> owners(long key) {
     return host().views().stream()
-        .map(view -> (Tally) host().machine(view.group()))
-        .filter(tally -> tally != null && tally.bounds.contains(Tally.position(key)));
+        .map(view -> host().machine(view.group()))
+        .filter(Tally.class::isInstance)
+        .map(Tally.class::cast)
+        .filter(tally -> tally.bounds.contains(Tally.position(key)));
   }
 
   boolean hasRecord(long key) {

@@ -12,13 +12,15 @@ public final class AlertLine {
   private static final int MOST_AT_ONCE = 64;
 
   private final AlertReceiver receiver;
+  private final Containment containment;
 
   /** By id, so each unsent alert has at most one place. */
   private final SequencedMap<Position, Runnable> repeats = new LinkedHashMap<>();
 
   private int underWay;
 
-  public AlertLine(AlertReceiver receiver) {
+  public AlertLine(AlertReceiver receiver, Containment containment) {
+    this.containment = containment;
     this.receiver = receiver;
   }
 
@@ -28,7 +30,7 @@ public final class AlertLine {
 
   /** One that waits already keeps its place. */
   public void awaitTurn(Alert alert, Runnable repeat) {
-    repeats.put(alert.id(), repeat);
+    repeats.put(alert.id(), containment.forLeader(repeat));
   }
 
   /**
@@ -43,12 +45,13 @@ public final class AlertLine {
   }
 
   public void send(Alert alert, Consumer<Boolean> taken) {
+    Consumer<Runnable> guard = containment.forCall();
     underWay++;
     receiver.send(
         alert,
         result -> {
           underWay--;
-          taken.accept(result);
+          guard.accept(() -> taken.accept(result));
         });
   }
 

@@ -58,6 +58,8 @@ public interface LeaderContext {
 
   MemoryGuard memory();
 
+  Containment containment();
+
   AlertLine alerts();
 
   /** How many of a range's expired holds may be on their way through its log. */

@@ -9,6 +9,7 @@ public record LeaderTerm(
     long range,
     Ledger ledger,
     LeaderContext node,
+    TermGuard guard,
     ProposalPipeline pipeline,
     RangeTime time,
     OverdueHolds overdue,
@@ -22,12 +23,15 @@ public record LeaderTerm(
     var waits = new Waits();
     var overdue = new OverdueHolds(ledger, time);
     var promised = new PromisedMemory();
-    var pipeline = new ProposalPipeline(ledger, replica, node, time, waits, overdue, promised);
+    var guard = new TermGuard(node.containment(), replica, ledger.bounds());
+    var pipeline =
+        new ProposalPipeline(ledger, replica, node, guard, time, waits, overdue, promised);
     PeriodOpener periods = new PeriodOpener(pipeline, time, node.calendar());
     return new LeaderTerm(
         replica.group(),
         ledger,
         node,
+        guard,
         pipeline,
         time,
         overdue,

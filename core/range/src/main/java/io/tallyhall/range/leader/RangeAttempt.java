@@ -25,6 +25,13 @@ public abstract class RangeAttempt {
     this.deadlineNanos = deadlineNanos;
   }
 
+  /** For one that stands in for that attempt. */
+  RangeAttempt(RangeAttempt other) {
+    this(other.request, other.position, other.deadlineNanos);
+    filesRuledOut = other.filesRuledOut;
+    filesRuledOutOnward = other.filesRuledOutOnward;
+  }
+
   public static RangeAttempt of(
       Request request, Position position, long deadlineNanos, Consumer<Answer> caller) {
     return new RangeAttempt(request, position, deadlineNanos) {

@@ -108,14 +108,15 @@ public final class TimeGate {
     next = new Question();
     nextIsNeeded = false;
     unanswered++;
-    replica.afterTimeIsConfirmed(
+    Runnable confirmed =
         () -> {
           unanswered--;
           question.answered = true;
           question.answeredNanos = node.nanos();
           waits.noteRoundTrip(replica.mustConfirmTime() ? node.nanos() - askedNanos : 0);
           letPass();
-        });
+        };
+    replica.afterTimeIsConfirmed(() -> term.guard().run(confirmed));
   }
 
   private void letPass() {

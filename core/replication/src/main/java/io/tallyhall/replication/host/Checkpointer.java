@@ -40,6 +40,7 @@ public final class Checkpointer {
   private final StateMemory memory;
   private final LoggedLives lives;
   private final SnapshotFiles snapshotFiles;
+  private final SpoiledStates spoiled;
   private long dueAtBytes;
   private long fastUntilNanos;
   private long oldDataReplaced;
@@ -63,6 +64,7 @@ public final class Checkpointer {
     this.memory = memory;
     this.lives = lives;
     this.snapshotFiles = snapshotFiles;
+    this.spoiled = new SpoiledStates(host, log, replicas);
     this.fastUntilNanos = host.environment().clock().nanos();
     this.logHasGap = log.isDamaged();
     // Until a checkpoint, every restart would find the same damage again.
@@ -81,7 +83,10 @@ public final class Checkpointer {
     long now = host.environment().clock().nanos();
     long usual = host.settings().checkpointBytes();
     long due = dueAtBytes + (now < fastUntilNanos ? MOST_EXTRA_INTERVALS * usual : 0);
-    if (!busy
+    if (!busy && spoiled.exist()) {
+      busy = true;
+      spoiled.replace(() -> busy = false);
+    } else if (!busy
         && (grown >= due
             || filesVanished
             || wouldFreeNeededDisk()

@@ -26,7 +26,9 @@ final class Handovers {
       return false;
     }
     List<Long> followers = new ArrayList<>(replica.raft().membership().voters());
-    followers.removeIf(voter -> voter == replica.raft().leader() || !suits.test(voter));
+    followers.removeIf(
+        voter ->
+            voter == replica.raft().leader() || replica.isStoppedOn(voter) || !suits.test(voter));
     if (followers.size() > 1) {
       Collections.rotate(followers, turn++);
     }

@@ -51,7 +51,12 @@ public final class Merges {
 
   /** Tells whether the state of that group, which must be here, fits in one entry. */
   public void isSmallEnough(long group, Consumer<Boolean> answer) {
-    StateMachine.Image image = stateOf(requireNonNull(replicas.get(group))).machine().freeze();
+    LocalReplica replica = requireNonNull(replicas.get(group));
+    if (replica.isStopped()) {
+      answer.accept(false);
+      return;
+    }
+    StateMachine.Image image = stateOf(replica).machine().freeze();
     host.environment()
         .workers()
         .submit(Workers.Lane.FLUSH, () -> fits(piecesOf(image)), answer, _ -> answer.accept(false));
@@ -86,6 +91,7 @@ public final class Merges {
     if (left == null
         || right == null
         || !left.reshaping().mayBegin()
+        || right.isStopped()
         || !sealFor(left).equals(right.seal())
         || !right.raft().membership().voters().stream().allMatch(right.raft()::hasWholeLog)
         || !stateOf(left).machine().mayAbsorb(stateOf(right).machine())) {

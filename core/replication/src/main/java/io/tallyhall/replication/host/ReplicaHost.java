@@ -20,6 +20,7 @@ import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.PastRuns;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaProgress;
+import io.tallyhall.replication.ReplicaStop;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.ReplicationSettings;
 import io.tallyhall.replication.StateMachine;
@@ -86,6 +87,7 @@ public final class ReplicaHost {
   private final LoggedLives lives;
   private final VouchHandler vouches;
   private final Merges merges;
+  private final StoppedReplicas stops;
   private long clockTicks;
   private long ticksToHearLeaders;
   private boolean sparesNote = true;
@@ -110,6 +112,7 @@ public final class ReplicaHost {
     maintenance = new ReplicaMaintenance(host, replicas, repair, handovers);
     vouches = new VouchHandler(host, replicas, replay.testimony().promises());
     merges = new Merges(host, replicas);
+    stops = new StoppedReplicas(host, replicas);
   }
 
   /** Recovers every replica from the disk, blocking. The caller has opened the record store. */
@@ -165,6 +168,7 @@ public final class ReplicaHost {
     host.environment().timers().every(Raft.TICK_MILLIS, this::tick);
     host.environment().timers().every(ReplicaMaintenance.INTERVAL_MILLIS, maintenance::run);
     host.environment().timers().every(ReplicaMaintenance.INTERVAL_MILLIS, orders::releaseLogs);
+    host.environment().timers().every(StoppedReplicas.INTERVAL_MILLIS, stops::run);
     var leaderless = new LeaderlessLog(host, replicas);
     host.environment().timers().every(LeaderlessLog.INTERVAL_MILLIS, leaderless::run);
   }
@@ -205,7 +209,11 @@ public final class ReplicaHost {
       case OFFER, HEADER, RECORDS, IMAGE_PART, IMAGE, END, END_OF_RECORDS ->
           receiver.receive(from, message);
       case ACK, CLOSED -> sender.receive(message);
-      case WANTED -> orders.wanted(message.group(), from);
+      case WANTED -> {
+        if (stops.hear(from, message)) {
+          orders.wanted(message.group(), from);
+        }
+      }
       case MEND -> mends.answer(from, message);
       case MEND_CHUNK, MEND_REFUSED -> repair.receive(message);
     }
@@ -312,6 +320,17 @@ public final class ReplicaHost {
         : List.of();
   }
 
+  /** Of the replicas here that apply nothing more, since an entry has thrown. */
+  public List<ReplicaStop> stops() {
+    return replicas.stopped().stream().map(replica -> requireNonNull(replica.stop())).toList();
+  }
+
+  /** Null unless the group's replica here has stopped, and no voter that could go on leads it. */
+  public @Nullable ReplicaStop stopOfLeader(long group) {
+    LocalReplica replica = replicas.get(group);
+    return replica != null && replica.raft().leader() == host.self() ? replica.stop() : null;
+  }
+
   /** Leaves out the directory. */
   public boolean anyRangeIsInTouch() {
     return replicas.any(each -> each.group() != Groups.DIRECTORY && each.raft().isInTouch());
@@ -351,7 +370,7 @@ public final class ReplicaHost {
         tail.isEmpty() ? raft.applied().term() : tail.getLast().term(),
         raft.lastIndex(),
         tail.stream()
-            .takeWhile(entry -> entry.kind() != AppliedState.SPLIT)
+            .takeWhile(entry -> entry.kind() != AppliedState.SPLIT && !replica.isStopped())
             .filter(entry -> entry.kind() == AppliedState.COMMAND)
             .map(Entry::command)
             .toList());

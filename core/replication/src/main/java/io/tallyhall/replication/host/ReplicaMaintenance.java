@@ -117,7 +117,7 @@ public final class ReplicaMaintenance {
         raft.leader() != Raft.NOBODY
             && raft.recoveryWait() == null
             && raft.hasCaughtUp()
-            && raft.applied().term() == raft.term()
+            && (raft.applied().term() == raft.term() || replica.isStopped())
             && !replica.hasUnapplied()
             && !(repair.isNeededBy(replica) && raft.membership().voters().size() > 1);
     return observed.hasSettled;

@@ -65,8 +65,8 @@ public final class AbsorbedGroups {
     host.records().markLost(absorbed);
   }
 
-  /** Just before {@code left} applies the merge. The records come from the replica here. */
-  void merging(LocalReplica left, long index, Absorption merge) {
+  /** Just after {@code left} has applied the merge. The records come from the replica here. */
+  void merged(LocalReplica left, long index, Absorption merge) {
     LocalReplica right = replicas.get(merge.group());
     AppliedState state = right == null ? null : right.state();
     long sealedIndex = 0;

@@ -39,6 +39,7 @@ public final class Reshaping {
 
   boolean takesEntries() {
     return raft.canPropose()
+        && !replica.isStopped()
         && host.replicaLog().hasRoom()
         && (proposedAlone.index() <= raft.applied().index() || proposedAlone.term() != raft.term());
   }

@@ -94,6 +94,11 @@ public final class RecoveredReplica {
     committed = Math.max(committed, index);
   }
 
+  /** Whether its state can be brought to just that entry. */
+  boolean reaches(long index) {
+    return applied.index() <= index && index <= applied.index() + unapplied.size();
+  }
+
   /** Returns the children that the entry at {@code index} makes. */
   List<AppliedState.Child> applyThrough(long index) {
     List<AppliedState.Child> children = List.of();

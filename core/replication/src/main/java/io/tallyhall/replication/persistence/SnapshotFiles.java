@@ -1,5 +1,6 @@
 package io.tallyhall.replication.persistence;
 
+import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DamagedException;
@@ -28,11 +29,15 @@ public final class SnapshotFiles {
 
   /** Blocks, at start-up. */
   public List<byte[]> read(long snapshot) throws IOException {
-    List<byte[]> pieces =
-        PieceFile.read(environment.disk(), name(snapshot))
-            .orElseThrow(() -> new DamagedException(name(snapshot) + " is missing"));
+    List<byte[]> pieces = piecesOf(environment.disk(), snapshot);
     use(snapshot, pieces);
     return pieces;
+  }
+
+  /** Blocks; safe in a worker. */
+  static List<byte[]> piecesOf(Disk disk, long snapshot) throws IOException {
+    return PieceFile.read(disk, name(snapshot))
+        .orElseThrow(() -> new DamagedException(name(snapshot) + " is missing"));
   }
 
   /** Blocks, at start-up: deletes what a crash left behind. */

@@ -142,6 +142,7 @@ final class OutgoingSnapshot {
   /** Sends what the window and the allowance permit, and returns the bytes sent. */
   long send(long allowance) {
     if (!frozen
+        && !replica.isSpoiled()
         && receiversRecordsThrough.isPresent()
         && replica.raft().applied().index() >= order.index()) {
       freeze(receiversRecordsThrough.getAsLong());

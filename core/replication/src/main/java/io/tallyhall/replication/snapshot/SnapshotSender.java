@@ -95,6 +95,7 @@ public final class SnapshotSender {
     Bounds positions = replica.positions();
     // A range that only a trial has made can be compared with nothing, and must not spread.
     if (replicas.histories().hasADispute()
+        || (replica.isStopped() && replica.raft().applied().index() < order.index())
         || (positions != null && host.records().isDamaged(positions))
         || (leader != host.self() && !canHelp(order))) {
       return null;

@@ -47,6 +47,15 @@ public final class AppliedState {
     return machine;
   }
 
+  /** What is left after {@link #apply} has thrown: the configuration from before that entry. */
+  public AppliedState spoiled() {
+    return new AppliedState(config, new SpoiledMachine(machine.heapBytes()));
+  }
+
+  public boolean isSpoiled() {
+    return machine instanceof SpoiledMachine;
+  }
+
   /** Returns the children that the entry makes: none unless it is a split. */
   public List<Child> apply(Entry entry, @Nullable Object proposal) {
     if (Terms.followsALoss(entry.term())) {
@@ -72,8 +81,8 @@ public final class AppliedState {
     if (seal == null || seal.generation() != config.generation()) {
       throw new IllegalStateException("merge " + entry + " was made for another generation");
     }
-    config = config.widened(right.config(), right.signers());
     machine.absorb(right.config().bounds(), right.image().iterator());
+    config = config.widened(right.config(), right.signers());
   }
 
   private List<Child> split(LogId entry, Split split) {
@@ -82,11 +91,11 @@ public final class AppliedState {
       throw new IllegalStateException("split " + entry + " was made for other bounds");
     }
     GroupConfig parent = config;
-    config = config.narrowed(entry, bounds.getFirst().first());
     if (split.format() == 1) {
       machine.prepareVersion1Split(bounds);
     }
     List<StateMachine> machines = machine.split(bounds);
+    config = config.narrowed(entry, bounds.getFirst().first());
     List<Child> children = new ArrayList<>();
     for (int i = 0; i < bounds.size(); i++) {
       var state = new AppliedState(parent.ofChild(bounds.get(i)), machines.get(i));

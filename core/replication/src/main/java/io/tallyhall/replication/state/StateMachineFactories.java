@@ -14,6 +14,11 @@ public record StateMachineFactories(StateMachine.Factory ranges, StateMachine.Fa
     return new AppliedState(config, factory(group).restore(config.bounds(), pieces.iterator()));
   }
 
+  /** See {@link StateMachine.Factory#aside}. */
+  public StateMachineFactories aside() {
+    return new StateMachineFactories(ranges.aside(), directory.aside());
+  }
+
   private StateMachine.Factory factory(long group) {
     return group == Groups.DIRECTORY ? directory : ranges;
   }

@@ -80,6 +80,25 @@ public final class LogRecovery {
     return log;
   }
 
+  /**
+   * Blocks while it replays the records of a log that is in use, as far as they are sound.
+   *
+   * @param files see {@link SharedLog#files}; none may be dropped meanwhile
+   */
+  public static void readAgain(
+      Disk disk, long owner, LogPosition from, List<String> files, Replay replay)
+      throws IOException {
+    LogRecovery log = new LogRecovery(owner, from, replay);
+    for (long number : Segment.NAMES.list(disk)) {
+      String name = Segment.NAMES.of(number);
+      if (files.contains(name)) {
+        try (Disk.File file = disk.open(name)) {
+          log.readSegment(number, new PatientReader(disk, name, file), file.size());
+        }
+      }
+    }
+  }
+
   /** Why the records that were replayed may not be all, if there is a reason. */
   public Optional<String> damage() {
     return Optional.ofNullable(damage);

@@ -1,0 +1,25 @@
+package io.tallyhall.platform;
+
+/**
+ * Decides whether a node goes on after a range's code has thrown. Callers catch {@link
+ * RuntimeException}, {@link AssertionError} and {@link StackOverflowError}, and ask before they
+ * clear up. Decision thread only.
+ */
+public interface Faults {
+  /** For tests, from which no bug may be hidden. */
+  Faults FATAL = (_, cause) -> rethrow(cause);
+
+  /**
+   * Returns if the node is to go on, and otherwise throws the cause.
+   *
+   * @param effect what the fault costs, for the log
+   */
+  void contain(String effect, Throwable cause);
+
+  static void rethrow(Throwable cause) {
+    if (cause instanceof Error error) {
+      throw error;
+    }
+    throw (RuntimeException) cause;
+  }
+}

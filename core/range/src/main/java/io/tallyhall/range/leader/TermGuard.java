@@ -1,0 +1,200 @@
+package io.tallyhall.range.leader;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.replication.Replica;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a leader's code runs under this. A leader changes its ledger only through the log, so an
+ * exception can spoil no more than what it keeps for its term. That is never repaired: the leader
+ * is replaced by a new one, as after an election.
+ *
+ * <p>Until then a failed call's key stays in flight, since its command may be on its way.
+ */
+public final class TermGuard {
+  /** So that the calls beside one that keeps failing have the time to finish. */
+  private static final long LEAST_TERM_MILLIS = 1_000;
+
+  private static final long LEAST_DISTRUSTED_TERM_MILLIS = 20;
+
+  /** A call that is open this long after such a term may have been lost. */
+  private static final long LOST_CALL_MILLIS = 5_000;
+
+  private final Containment node;
+  private final Replica replica;
+
+  /** Wider than the ledger's for a while after a split, whose calls have yet to leave. */
+  private Bounds bounds;
+
+  private final long begunMillis;
+  private final Set<Position> failedAt = new HashSet<>();
+  private boolean hasFaulted;
+  private boolean distrusted;
+  private boolean ending;
+  private boolean ended;
+
+  TermGuard(Containment node, Replica replica, Bounds bounds) {
+    this.node = node;
+    this.replica = replica;
+    this.bounds = bounds;
+    begunMillis = node.timers.nowMillis();
+  }
+
+  /** Whether new calls should wait for the next leader. */
+  public boolean isEnding() {
+    return ending;
+  }
+
+  /** If so, none of the leader's code runs any more, except to end its term. */
+  boolean isDistrusted() {
+    return distrusted;
+  }
+
+  /** For work that several calls may depend on. An exception fails all of the range's calls. */
+  public void run(Runnable work) {
+    run(null, work);
+  }
+
+  /** An exception fails only that call, if there is one. Returns whether the work ended well. */
+  public boolean run(@Nullable RangeAttempt call, Runnable work) {
+    Throwable fault = distrusted ? null : attempt(call, work);
+    if (fault != null && call != null) {
+      fail(call, fault);
+    } else if (fault != null) {
+      distrust(fault);
+    }
+    return fault == null && !distrusted;
+  }
+
+  /** Tells a step something, as work for its call if it has one. */
+  public void tell(LogStep step, Runnable telling) {
+    run(step instanceof AttemptStep ofCall ? ofCall.attempt : null, telling);
+  }
+
+  /** For work that only proposes what is due, which the ledger checks. It fails no call. */
+  public void runChore(Runnable chore) {
+    Throwable fault = distrusted ? null : attempt(null, chore);
+    if (fault != null) {
+      report("A range puts off work that is due", fault);
+    }
+  }
+
+  /** As {@link #run(Runnable)}; false if the work did not end well. */
+  public boolean ask(BooleanSupplier work) {
+    boolean[] result = {false};
+    run(() -> result[0] = work.getAsBoolean());
+    return result[0];
+  }
+
+  /** As {@link #runChore}; false if the chore did not end well. */
+  public boolean askChore(BooleanSupplier chore) {
+    boolean[] result = {false};
+    runChore(() -> result[0] = chore.getAsBoolean());
+    return result[0];
+  }
+
+  /** For a part of ending the term, which runs whatever has gone before. */
+  public void runEnding(Runnable work) {
+    Throwable fault = attempt(null, work);
+    if (fault != null) {
+      distrust(fault);
+    }
+  }
+
+  /** Catches nothing, but guards what the work puts off. */
+  public <T> T within(Supplier<T> work) {
+    TermGuard outerGuard = node.guard;
+    RangeAttempt outerCall = node.call;
+    node.guard = this;
+    node.call = null;
+    try {
+      return work.get();
+    } finally {
+      node.guard = outerGuard;
+      node.call = outerCall;
+    }
+  }
+
+  public void afterSplit(Bounds kept) {
+    node.timers.after(LOST_CALL_MILLIS, () -> bounds = kept);
+  }
+
+  /** The ledger is half applied, so nothing that the leader would work out from it may get out. */
+  public void spoil() {
+    distrusted = true;
+    ending = true;
+    failAll(node.calls().within(bounds));
+  }
+
+  /** After the term's end, which has answered or sent on each call that it knew of. */
+  public void end() {
+    ended = true;
+    if (hasFaulted) {
+      List<RangeAttempt> open = node.calls().within(bounds);
+      // These wait for a key that nobody will release.
+      failAll(open.stream().filter(call -> failedAt.contains(call.position())).toList());
+      node.timers.after(LOST_CALL_MILLIS, () -> failAll(open));
+    }
+  }
+
+  private @Nullable Throwable attempt(@Nullable RangeAttempt call, Runnable work) {
+    TermGuard outerGuard = node.guard;
+    RangeAttempt outerCall = node.call;
+    node.guard = this;
+    node.call = call;
+    try {
+      work.run();
+      return null;
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      return e;
+    } finally {
+      node.guard = outerGuard;
+      node.call = outerCall;
+    }
+  }
+
+  private void fail(RangeAttempt call, Throwable fault) {
+    report("A call fails", fault);
+    failedAt.add(call.position());
+    failedAt.add(call.anew().position());
+    runEnding(() -> call.reply(OpenCalls.FAILED));
+  }
+
+  private void distrust(Throwable fault) {
+    report("The calls under way in a range fail", fault);
+    if (!distrusted) {
+      spoil();
+      replaceAtAge(LEAST_DISTRUSTED_TERM_MILLIS);
+    }
+  }
+
+  private void report(String effect, Throwable fault) {
+    node.faults.contain(effect + " (range " + replica.group() + ")", fault);
+    node.contained++;
+    if (!hasFaulted) {
+      hasFaulted = true;
+      replaceAtAge(LEAST_TERM_MILLIS);
+    }
+  }
+
+  private void replaceAtAge(long millis) {
+    node.timers.after(
+        Math.max(0, begunMillis + millis - node.timers.nowMillis()),
+        () -> {
+          if (!ended) {
+            ending = true;
+            replica.leadAnew();
+          }
+        });
+  }
+
+  private static void failAll(List<RangeAttempt> calls) {
+    calls.forEach(call -> call.reply(OpenCalls.FAILED));
+  }
+}

@@ -1,0 +1,68 @@
+package io.tallyhall.replication.host;
+
+import io.tallyhall.raft.Raft;
+import io.tallyhall.replication.local.HostContext;
+import io.tallyhall.replication.local.LocalReplica;
+import io.tallyhall.replication.local.ReplicaRegistry;
+import io.tallyhall.replication.snapshot.SnapshotMessage;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Brings a range with stopped replicas under a leader that has not stopped, whose snapshots then
+ * replace them. While there is none, a stopped one stays Raft's leader, so that no elections add to
+ * the log.
+ */
+final class StoppedReplicas {
+  static final long INTERVAL_MILLIS = 250;
+
+  /** Time for a follower to learn of the commit, to stop too, and to say so. */
+  private static final int ROUNDS_BEFORE_RESIGNING = 3;
+
+  /** The number in a request for a snapshot that says why. Earlier releases ignore it. */
+  private static final long STOPPED = 1;
+
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
+  private Map<Long, Integer> roundsBesideAnAbleVoter = Map.of();
+
+  StoppedReplicas(HostContext host, ReplicaRegistry replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  void run() {
+    Map<Long, Integer> rounds = new HashMap<>();
+    for (LocalReplica replica : replicas.stopped()) {
+      long group = replica.group();
+      long leader = replica.raft().leader();
+      if (leader != host.self() && leader != Raft.NOBODY) {
+        new SnapshotMessage(SnapshotMessage.Kind.WANTED, group, 0, STOPPED, SnapshotMessage.NOTHING)
+            .send(host.peers(), leader);
+      } else if (leader == host.self() && hasAnAbleVoter(replica)) {
+        int now = roundsBesideAnAbleVoter.getOrDefault(group, 0) + 1;
+        if (now < ROUNDS_BEFORE_RESIGNING) {
+          rounds.put(group, now);
+        } else {
+          replica.drive().resign();
+        }
+      }
+    }
+    roundsBesideAnAbleVoter = rounds;
+  }
+
+  /** Takes a request for a snapshot. Returns false if one from here would be of no use. */
+  boolean hear(long from, SnapshotMessage wanted) {
+    LocalReplica replica = replicas.get(wanted.group());
+    if (replica == null || wanted.number() != STOPPED) {
+      return true;
+    }
+    replica.hearOfStop(from);
+    return !replica.isStopped();
+  }
+
+  private boolean hasAnAbleVoter(LocalReplica leader) {
+    return leader.raft().membership().voters().stream()
+        .anyMatch(voter -> leader.raft().isCaughtUp(voter) && !leader.isStoppedOn(voter));
+  }
+}

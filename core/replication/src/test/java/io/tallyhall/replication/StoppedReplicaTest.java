@@ -1,0 +1,162 @@
+package io.tallyhall.replication;
+
+import static io.tallyhall.replication.TestCluster.RANGE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An entry that throws stops its replica, and nothing else. */
+class StoppedReplicaTest {
+  private static final long POISON = 500;
+  private static final long OTHERS = 1_000;
+
+  private final TestCluster cluster = new TestCluster();
+
+  @Test
+  void aRangeThatThrowsEverywhereWaitsForAMendedReleaseWhileOthersGoOn() throws IOException {
+    cluster.add(1, 20);
+    cluster.split(RANGE, OTHERS);
+    cluster.add(20, 30);
+    Tally.Outcome poisoned = poisonAll(POISON);
+    awaitLastGoodState(RANGE, 1);
+    long lastIndex = cluster.node(1).host().progress(RANGE).lastIndex();
+
+    cluster.add(OTHERS, OTHERS + 300);
+    long logBytes = logBytes(cluster.node(2));
+    cluster.add(OTHERS + 300, OTHERS + 3_000);
+    cluster.run(20_000);
+
+    assertThat(poisoned.added).isFalse();
+    assertThat(logBytes(cluster.node(2))).as("the log is dropped").isLessThan(3 * logBytes);
+    assertThat(cluster.node(1).host().progress(RANGE).lastIndex())
+        .as("no election adds to its log")
+        .isEqualTo(lastIndex);
+
+    cluster.founders().forEach(TestNode::cutPower);
+    cluster.founders().forEach(TestNode::start);
+    awaitLastGoodState(RANGE, 1);
+    cluster.add(OTHERS + 3_000, OTHERS + 3_010);
+    cluster.await(
+        "every node is ready",
+        () -> cluster.founders().stream().allMatch(node -> node.host().isCaughtUp()));
+
+    mend(cluster.node(3));
+    cluster.acknowledged.add(POISON);
+    cluster.add(30, 40);
+    cluster.assertFoundersComplete();
+    assertThat(cluster.founders()).allMatch(node -> node.host().stops().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aReplicaThatAloneThrowsIsRebuiltFromItsPeers(int faulty) {
+    cluster.add(1, 20);
+    TestNode node = cluster.node(faulty);
+    node.poison = key -> key == POISON;
+    cluster.leaderOf(POISON).orElseThrow().add(POISON);
+    cluster.await("the stop", () -> !node.host().stops().isEmpty());
+
+    cluster.acknowledged.add(POISON);
+    cluster.add(20, 40);
+    cluster.assertFoundersComplete();
+    assertThat(node.host().stops()).isEmpty();
+
+    node.cutPower();
+    node.start();
+    cluster.assertComplete(node);
+  }
+
+  @Test
+  void aChildRegainsItsStateFromItsParentsLog() {
+    cluster.add(OTHERS + 1, OTHERS + 3);
+    long child = cluster.split(RANGE, OTHERS);
+    cluster.add(OTHERS + 3, OTHERS + 5);
+
+    poisonAll(OTHERS + POISON);
+
+    awaitLastGoodState(child, OTHERS);
+  }
+
+  @Test
+  void aSplitThatThrowsMakesNoChildUntilItIsMended() {
+    cluster.add(1, 5);
+    cluster.add(OTHERS, OTHERS + 5);
+    cluster.founders().forEach(node -> node.poison = key -> key == Tally.AT_A_SPLIT);
+
+    cluster.lead(RANGE, host -> host.split(RANGE, List.of(Tally.position(OTHERS))));
+    awaitLastGoodState(RANGE, 1);
+    assertThat(cluster.groupAt(OTHERS)).isEmpty();
+
+    cluster.founders().forEach(this::mend);
+    cluster.add(OTHERS + 5, OTHERS + 10);
+    assertThat(cluster.groupAt(OTHERS)).isPresent();
+    cluster.assertFoundersComplete();
+  }
+
+  @Test
+  void aMergeThatThrowsKeepsBothRangesUntilItIsMended() {
+    cluster.add(1, 5);
+    long right = cluster.split(RANGE, OTHERS);
+    cluster.add(OTHERS, OTHERS + 5);
+    cluster.founders().forEach(node -> node.poison = key -> key == Tally.AT_A_MERGE);
+
+    cluster.lead(RANGE, host -> host.merges().seal(RANGE, right));
+    cluster.lead(RANGE, host -> host.merges().absorb(RANGE, right));
+    awaitLastGoodState(RANGE, 1);
+    cluster.founders().forEach(TestNode::cutPower);
+    cluster.founders().forEach(TestNode::start);
+    awaitLastGoodState(RANGE, 1);
+    assertThat(cluster.founders()).allMatch(node -> node.host().view(right) != null);
+
+    cluster.founders().forEach(this::mend);
+    cluster.add(OTHERS + 5, OTHERS + 10);
+    cluster.assertFoundersComplete();
+  }
+
+  @Test
+  void anExceptionThatNoTestPlantedStillEndsTheNode() {
+    cluster.add(1, 2);
+
+    cluster.leaderOf(1).orElseThrow().add(1);
+
+    assertThatThrownBy(() -> cluster.run(100)).hasMessageContaining("is applied once");
+  }
+
+  private Tally.Outcome poisonAll(long poison) {
+    cluster.founders().forEach(node -> node.poison = key -> key == poison);
+    return cluster.leaderOf(poison).orElseThrow().add(poison);
+  }
+
+  private void mend(TestNode node) {
+    node.kill();
+    node.poison = _ -> false;
+    node.start();
+  }
+
+  private void awaitLastGoodState(long group, long anyKey) {
+    for (TestNode node : cluster.founders()) {
+      cluster.await(
+          "the last good state on node " + node.id,
+          () -> !node.host().stops().isEmpty() && node.host().machine(group) instanceof Tally);
+      Tally tally = node.owners(anyKey).findFirst().orElseThrow();
+      TreeSet<Long> expected = new TreeSet<>(cluster.acknowledged);
+      expected.removeIf(key -> !tally.bounds.contains(Tally.position(key)));
+      assertThat(tally.bounds).isEqualTo(node.view(group).bounds());
+      assertThat(tally.keys).isEqualTo(expected);
+      assertThat(node.host().stops()).extracting(ReplicaStop::group).containsExactly(group);
+    }
+  }
+
+  private static long logBytes(TestNode node) throws IOException {
+    return node.backUp().entrySet().stream()
+        .filter(file -> file.getKey().startsWith("log"))
+        .mapToLong(file -> file.getValue().length)
+        .sum();
+  }
+}
