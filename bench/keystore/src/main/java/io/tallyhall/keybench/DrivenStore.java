@@ -7,6 +7,7 @@ import io.tallyhall.platform.AlertReceiver;
 import io.tallyhall.platform.BootNote;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Faults;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.platform.Zones;
@@ -279,7 +280,8 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
             new HugePages(),
             Zones.UTC_ONLY,
             BootNote.Shelf.NONE,
-            AlertReceiver.NONE);
+            AlertReceiver.NONE,
+            Faults.FATAL);
     RecordStore opened =
         RecordStore.open(environment, StorageSettings.DEFAULT, this, () -> Keys.DAY_MS);
     // A node's folder stays tied to its log.
