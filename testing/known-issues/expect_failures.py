@@ -9,8 +9,6 @@ import sys
 
 from case_runner import CASES, ROOT, Run, names_in, run_all
 
-# The rest take up to 15 minutes each, or need a quiet machine.
-QUICK = ["old-folders-of-moved-cluster"]
 # These do not show in every run.
 RACES = {
     "slow-peer-election",
@@ -18,8 +16,8 @@ RACES = {
 }
 
 
-def listed_in_the_readme() -> set[str]:
-    page = (ROOT / "README.md").read_text()
+def listed_in_the_manual() -> set[str]:
+    page = (ROOT / "docs/known-issues.md").read_text()
     return set(re.findall(r"known-issues/cases/([\w-]+)\.py", page))
 
 
@@ -39,15 +37,15 @@ def fails_as_expected(name: str, run: Run) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="cases to run; by default the quick ones")
+    parser.add_argument("names", nargs="*", help="cases to run; with none, only their list is checked")
     parser.add_argument("--all", action="store_true", help="run every case")
     arguments = parser.parse_args()
 
     cases = names_in(CASES)
-    if unmatched := cases ^ listed_in_the_readme():
-        print("The README's known issues and the cases differ in:", *sorted(unmatched))
+    if unmatched := cases ^ listed_in_the_manual():
+        print("The known issues and the cases differ in:", *sorted(unmatched))
         return 1
-    names = sorted(cases) if arguments.all else arguments.names or QUICK
+    names = sorted(cases) if arguments.all else arguments.names
     return run_all(CASES, names, fails_as_expected)
 
 

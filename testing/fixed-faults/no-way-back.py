@@ -1,14 +1,14 @@
-"""Node2 is silent for 30 s, so its replicas are being rebuilt on node3. Ranges first drop node2,
-and go on as a pair until node3 has a vote. In that moment node1 and node3 are lost for good, and
-node2 returns with its disk. Two of the range's three first replicas run, with sound disks, so
-the range should decide again. CONTROL=1: node3 survives, and `vouch --alone` must then lose
-nothing.
+"""A range that loses two more nodes during its repair waits, says so, and forgets no charge.
+
+Node2 is silent for 30 s, so its replicas are being rebuilt on node3. Ranges first drop node2, and go
+on as a pair until node3 has a vote. In that moment node1 and node3 are lost for good, and node2
+returns with its disk. The survivors cannot tell whether the lost two had decided something. So each
+charge must be kept, or out of reach in a range that `status` names.
 """
 
 import time
 
 from fleet import (
-    CONTROL,
     Fleet,
     audit,
     call,
@@ -20,12 +20,13 @@ from fleet import (
     status,
     waits,
 )
-from harness import require, verdict
+from harness import first_range, require, verdict
 
 fleet = Fleet()
 fleet.found(range(3))
 limits()
 acknowledged = charge_all("before")
+range_of = {workspace: first_range(workspace)["id"] for workspace, _ in acknowledged}
 fleet.pause(2)
 acknowledged |= charge_all("during")
 time.sleep(20)
@@ -45,7 +46,7 @@ def pairs():
 deadline = time.time() + 60
 while not (caught := pairs()):
     require(time.time() < deadline, "no range was seen as a pair")
-fleet.kill(*([1] if CONTROL else [1, 3]))
+fleet.kill(1, 3)
 fleet.resume(2)
 say("ranges caught as a pair:", len(caught))
 time.sleep(8)
@@ -63,7 +64,9 @@ for wait in left[:1]:
     )
 say("status:", dict(waits()))
 found = audit(acknowledged, 0, 8)
+named = {wait["range"] for wait in status()["unavailable"]}
+waiting = sum(range_of[workspace] in named for workspace, _ in acknowledged)
 verdict(
     f"pairs with no way back: {len(left)} of {len(caught)}; acknowledged charges: {dict(found)}",
-    left or found["kept"] < len(acknowledged),
+    not set(found) <= {"kept", "out of reach"} or found["out of reach"] > waiting,
 )
