@@ -222,7 +222,10 @@ public final class AlertRules {
         continue;
       }
       boolean ended = pool.period().endMs() <= nowMs;
-      boolean hasItsLimit = UsageRows.hasItsLimit(home, limit.id(), pool, nowMs);
+      // No range decides anything between a waiting change's instant and its step.
+      long decidedUntilMs =
+          ledger.usesFormat8() && !ended ? Math.min(nowMs, home.changeDueAtMs() - 1) : nowMs;
+      boolean hasItsLimit = UsageRows.hasItsLimit(home, limit.id(), pool, decidedUntilMs);
       // Credit that moves on lowers a past period's limit, which is no cause for an alert. Nor is a
       // takeover that is under way.
       long cap =

@@ -101,7 +101,9 @@ final class LimitChanges {
       return null;
     }
     String noRoom =
-        ledger.usesFormat7() ? new LimitBounds(limitSet).refusal(put.terms(), period, nowMs) : null;
+        ledger.usesFormat7()
+            ? new LimitBounds(limitSet, ledger.usesFormat8()).refusal(put.terms(), period, nowMs)
+            : null;
     if (noRoom != null) {
       return invalid("name: " + noRoom);
     }

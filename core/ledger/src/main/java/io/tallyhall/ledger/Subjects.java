@@ -99,7 +99,7 @@ public final class Subjects extends TablePart<Subjects> {
     if (row.isEmpty()) {
       table.remove(row.position());
     } else if (!put(row, row.dueMs(limitSet, ledger.timeMs()))) {
-      // Late reports have met over a thousand limits that were put after the row was full.
+      // Only with thousands of limits from before cluster format 8, which bounds their number.
       row.squeeze(limitSet);
       put(row, row.dueMs(limitSet, ledger.timeMs()));
     }

@@ -141,7 +141,7 @@ final class WorkspaceChanges {
   }
 
   private @Nullable String refusalByBounds(Transition transition) {
-    LimitBounds bounds = new LimitBounds(account.limitSet());
+    LimitBounds bounds = new LimitBounds(account.limitSet(), ledger.usesFormat8());
     for (PlanLimit put : transition.puts()) {
       Period current = currentPeriod(put);
       String refusal = current == null ? null : bounds.refusal(put, current, nowMs);

@@ -2,6 +2,7 @@ package io.tallyhall.ledger.limits;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,21 @@ public final class LimitBounds {
    */
   private static final int MOST_BYTES = 4 << 20;
 
+  /**
+   * Of the limits for each subject or member whose counters can still be read. A late report is
+   * never refused, so even a full row must have room for two counters of each.
+   */
+  public static final int MOST_WITH_COUNTERS = 512;
+
   /** One takes the limit's own counters back, and one takes over its predecessor's. */
   private static final int LINKS_OF_A_PUT = 2;
 
   private final LimitSet limitSet;
   private final boolean isFull;
+  private final boolean boundsCounters;
 
-  public LimitBounds(LimitSet limitSet) {
+  public LimitBounds(LimitSet limitSet, boolean usesFormat8) {
+    boundsCounters = usesFormat8;
     this.limitSet = limitSet;
     isFull = bytesOf(limitSet) > MOST_BYTES;
   }
@@ -52,6 +61,10 @@ public final class LimitBounds {
       return null;
     } else if (isFull) {
       return "a workspace's limits may take " + (MOST_BYTES >> 20) + " MiB, deleted ones included";
+    } else if (boundsCounters && !put.spec().isPooled() && hasNoRoomForCounters(same, nowMs)) {
+      return "a workspace may have "
+          + MOST_WITH_COUNTERS
+          + " limits for each subject or member, with those deleted in their last two periods";
     }
     boolean hasRoomForLinks =
         limitSet.namesakes(put.name()).stream()
@@ -61,6 +74,20 @@ public final class LimitBounds {
                     limitSet.linksInUse(limit, nowMs).size() + LINKS_OF_A_PUT
                         <= LimitSet.MOST_SUCCESSORS);
     return hasRoomForLinks ? null : put.name() + " has been replaced in too many recent periods";
+  }
+
+  private boolean hasNoRoomForCounters(@Nullable Limit returning, long nowMs) {
+    return limitSet.remembered().stream()
+            .filter(limit -> !limit.spec().isPooled() && !limit.equals(returning))
+            .filter(limit -> mayHaveCounters(limit, nowMs))
+            .count()
+        >= MOST_WITH_COUNTERS;
+  }
+
+  private static boolean mayHaveCounters(Limit limit, long nowMs) {
+    return limit.live()
+        || limit.spec().period() == PeriodKind.LIFETIME
+        || nowMs - limit.liveUntilMs() <= 2 * limit.spec().longestPeriodMs();
   }
 
   private static int peaksOf(Limit limit) {

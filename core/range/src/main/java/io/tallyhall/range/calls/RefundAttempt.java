@@ -54,6 +54,7 @@ final class RefundAttempt extends KeyAttempt {
   private final long storedMs;
   private @Nullable Cost billed;
   private KeyRecord.@Nullable Addition lastReport;
+  private boolean isCountedForAlerts;
 
   /** Null unless it waits only for its place in the log: a later leader may have billed more. */
   private @Nullable Answer refusal;
@@ -156,6 +157,17 @@ final class RefundAttempt extends KeyAttempt {
       refuse(RangeRefusals.NO_TIME);
     } else if (!term.hasRoomFor(attempt.position())) {
       refuse(KeyCalls.NO_ROOM);
+    } else if (account.isShared() && account.hasAlerts() && !isCountedForAlerts) {
+      // The refund would hide a threshold that its work has reached since the last census.
+      isCountedForAlerts = true;
+      attempt.stepAside();
+      calls
+          .escrow
+          .holder(account)
+          .afterCensus(
+              List.of(),
+              () -> refundIfItMay(bills, cost, whole),
+              () -> refuse(CensusWaiter.SILENT_RANGE));
     } else {
       refund(account, cost, bills.in(account, term.time().nowMs()), whole);
     }

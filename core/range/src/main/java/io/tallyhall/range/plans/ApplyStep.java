@@ -34,6 +34,10 @@ final class ApplyStep {
   private final List<Account> changing = new ArrayList<>();
   private final Set<Position> skipped = new HashSet<>();
   private @Nullable Position next;
+
+  /** The slot of a workspace that must wait for a later step. */
+  private @Nullable Position uncounted;
+
   private int visited;
 
   ApplyStep(LeaderTerm term, WorkspaceProposer proposer, PlanMessage.Apply apply, Position from) {
@@ -43,8 +47,29 @@ final class ApplyStep {
     this.from = from;
   }
 
-  /** It first waits for the log, which may have changes that name an earlier version. */
+  /** Of a range's homes, only the last can be of a split workspace. */
   void run(Runnable ended) {
+    Account split =
+        term.ledger().accounts().sharingHash(term.ledger().bounds().last()).stream()
+            .filter(it -> it.isHome() && it.hasAlerts() && term.pipeline().owns(it.first()))
+            .filter(it -> !isDone(it))
+            .findFirst()
+            .orElse(null);
+    if (split == null) {
+      changeAndReport(ended);
+      return;
+    }
+    proposer.afterCountForAlerts(
+        split,
+        () -> changeAndReport(ended),
+        () -> {
+          uncounted = split.slot();
+          changeAndReport(ended);
+        });
+  }
+
+  /** It first waits for the log, which may have changes that name an earlier version. */
+  private void changeAndReport(Runnable ended) {
     ProposalPipeline pipeline = term.pipeline();
     pipeline.afterLog(
         () -> {
@@ -66,6 +91,9 @@ final class ApplyStep {
     next = last.equals(Position.MAX) ? null : last.next();
     term.ledger().accounts().scan(from, this::visit);
     for (Account account : changing) {
+      if (account.slot().equals(uncounted)) {
+        continue;
+      }
       Answer refusal =
           proposer.submit(
               account.first(),

@@ -2,6 +2,7 @@ package io.tallyhall.range.plans;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Accounts;
+import io.tallyhall.ledger.AlertRules;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.PurgeCommand;
 import io.tallyhall.ledger.WorkspaceCommand;
@@ -116,12 +117,25 @@ final class DueChanges {
       if (wallets.isDue(account)) {
         wallets.advance(account, _ -> {}, () -> {});
       }
-      if (!changes
-          || proposer.submit(
-                  account.first(), account.name(), WorkspaceCommand.Cause.DUE, null, last)
-              != null) {
+      Runnable change = () -> logChange(account, last, failed);
+      if (!changes) {
         failed.run();
+      } else if (account.hasAlerts() && AlertRules.nextLookMs(account) <= nowMs) {
+        // A census would judge the periods since the change's instant by the old limits.
+        change.run();
+      } else {
+        // The workspace decides nothing until it is made, so an absent range must not stop it.
+        proposer.afterCountForAlerts(account, change, change);
       }
+    }
+  }
+
+  private void logChange(Account account, LogStep step, Runnable failed) {
+    if (!term.pipeline().owns(account.first())
+        || !term.time().isKnown()
+        || proposer.submit(account.first(), account.name(), WorkspaceCommand.Cause.DUE, null, step)
+            != null) {
+      failed.run();
     }
   }
 

@@ -13,6 +13,7 @@ import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Transition;
+import io.tallyhall.range.escrow.CensusTask;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.escrow.Home;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -53,6 +54,18 @@ public final class WorkspaceProposer {
   @Nullable Answer submit(
       Position home, String workspace, Cause cause, @Nullable Plan plan, LogStep step) {
     return submit(draft(home, workspace, cause, null, plan), step);
+  }
+
+  /**
+   * Before a change that may raise a limit, which would hide the thresholds that a split workspace
+   * has reached since its last census.
+   */
+  void afterCountForAlerts(Account account, Runnable counted, Runnable failed) {
+    if (account.isShared() && account.hasAlerts()) {
+      escrow.home(account).await(CensusTask.afterNext(term, _ -> counted.run(), failed));
+    } else {
+      counted.run();
+    }
   }
 
   private WorkspaceCommand draft(WorkspaceChange request, @Nullable Plan plan) {
