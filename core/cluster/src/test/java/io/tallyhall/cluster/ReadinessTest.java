@@ -98,6 +98,34 @@ class ReadinessTest {
   }
 
   @Test
+  void soDoesOneWhoseWitnessesFallSilent() {
+    TestCluster cluster = new TestCluster();
+    cluster.placement = NO_BALANCING;
+    TestNode node = cluster.plan(3).startAll().plan(1).startAll().node("n4");
+    MemoryDisk withoutTheRange = node.disk.copy();
+    // So the directory knows as little as it may just after a split.
+    cluster.nodes.forEach(each -> each.lostCalls.add("directory.change"));
+    RangeDescriptor range = giveOneRangeTo(cluster, node);
+    node.kill();
+    node.disk = withoutTheRange;
+    TestNode leader = nodeWhere(cluster, id -> id == range.leader());
+    cluster.severed.add(List.of(node.address, leader.address));
+    node.start();
+    cluster.run(10_000);
+    assertThat(node.isReady()).isFalse();
+
+    cluster.nodes.stream()
+        .filter(other -> range.voters().contains(other.id()))
+        .forEach(voter -> voter.lostCalls.add("votes-in"));
+    cluster.run(10_000);
+    assertThat(node.isReady()).isFalse();
+
+    cluster.severed.clear();
+    cluster.await("it is ready", 20_000, node::isReady);
+    assertThat(node.host.machine(range.group())).isNotNull();
+  }
+
+  @Test
   void soDoesOneWhoseDiskIsFromBeforeItWasFirstReady() {
     TestCluster cluster = new TestCluster();
     cluster.placement = NO_BALANCING;
