@@ -166,6 +166,10 @@ public final class DiskWitness {
     peer.nodeHasTestified =
         peer.nodeHasTestified
             || (peer.hasTestified && !folder.anyLaneAwaits(histories.lanesOf(node)));
+    if (peer.hasTestified && !peer.nodeHasTestified) {
+      // It may have restarted without the lane that is awaited.
+      histories.askForLanes(node);
+    }
     heedTheNode();
     return peer.nodeHasTestified;
   }

@@ -163,6 +163,11 @@ public final class HistoryCheck {
     return peer == null ? List.of() : peer.lanes;
   }
 
+  /** Brings {@link #lanesOf} up to date. */
+  void askForLanes(long node) {
+    ask(node, peer(node), PATIENCE);
+  }
+
   /** In order. Either such a peer's folder or this one has run in a copy of the cluster. */
   public List<Long> rivals() {
     return List.copyOf(rivals);

@@ -26,6 +26,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes with several lanes, as operators and callers see them. */
 class LanesTest extends NodesWithLanes {
@@ -75,6 +77,27 @@ class LanesTest extends NodesWithLanes {
       world.runFor(5 * MILLI);
     }
     assertThat(machine(2).isReady()).isTrue();
+  }
+
+  /** The first node still awaits the word of a lane that it has just heard of. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 60})
+  void aNodeThatLosesALaneAsAPeerStartsIsStillAnswered(int afterMs) {
+    lanesOfFounders = List.of(2, 2, 1);
+    start(3);
+    MemoryDisk withOneLane = machine(2).disk().copy();
+    lanes = 2;
+    restart(machine(2));
+    world.runFor(60 * SECOND);
+    machine(0).kill();
+    machine(0).start();
+    world.runFor(afterMs * MILLI);
+    machine(2).cutPower();
+    machine(2).replaceDisk(withOneLane);
+    lanes = 1;
+    machine(2).start();
+
+    assertThat(world.runUntil(machine(2)::isReady, 10 * SECOND)).as(cluster::describe).isTrue();
   }
 
   @Test
