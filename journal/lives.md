@@ -53,6 +53,22 @@ A node of 0.5.0 counts as soon as its peers take its address, and relied on them
 - **That `last-greeting-wins` would stay a bug that seeds catch.** None of 60 does, since lives now cover for the address. A test catches it. `lives-are-not-ordered` and `earlier-life-comes-back` fail at the third seed of copied folders, and `mover-needs-no-majority` at the twelfth.
 - **That the code would shrink.** `AddressClaims` went, with its timers and the parsing of refusals. But the identity code grew from 1,335 lines to about 1,900, with 150 more for adoption and epochs. The lists and their guards are most of that.
 
+## A life that only a disk recalls
+
+Among five nodes, one started a day ahead while only one peer heard it. That peer lost power, and the node came back on an old disk with its clock right. The peer recalled the later life and heard no earlier one.
+The node ignored what a disk recalls, since a trial's folder recalls later lives too. It [gave way](bugs/stale-boot-note-stops-the-cluster.md) only if none of its replicas had a leader, and its ranges without that peer had. So the shared ones never decided again.
+
+| Option | Verdict |
+|---|---|
+| The peer forgets the life | It may have answered a clone that then counted. |
+| The node always overtakes | Beside an idle cluster, a trial's folder would make the real nodes ask, and its charges would count. |
+| The node raises its rank without asking again | It would miss what the other life has promised. |
+| The node gives way once the ranges that it shares with that peer have had no leader for 10 s | Adopted in place of the test over all its ranges. Alone it leaves the peer out for good where the node resumed by its boot note, since their ranges then have leaders. |
+| **The peer shows that its folder is from no trial** | Adopted. Once other nodes share the last commit of every range on its disk, it tells the life as if it had never rebooted, and the node overtakes it at once. |
+
+A trial that has committed anything fails that test, since each leader signs its log. One that has not may still have stored other addresses, which would make real nodes exit. So the peer does this only for a life at the node's present address.
+No message changed. `LivesTest.aLifeThatOneRebootedPeerRecallsPartsNoTwoNodes` has both cases.
+
 ## Measured
 
 On real processes, on four shared cores:
@@ -71,5 +87,5 @@ A frame is 34 bytes longer. Its effect on throughput was not measured.
 
 - [Old folders of a moved cluster](bugs/old-folders-of-moved-cluster.md), and clones of a majority at the same addresses.
 - A process can still exit without a twin. That takes an earlier process with a higher start, which one peer took and nobody else heard of, and an old disk with a clock that is behind. A restart cures it.
-- If only a rebooted peer recalls such a life, the node does not exit, and the two do not hear each other. If that leaves it with no leader, it [gives way](bugs/stale-boot-note-stops-the-cluster.md).
+- If only a rebooted peer recalls such a life at another address, the node does not exit, and the two do not hear each other. If that leaves their ranges with no leader, it [gives way](#a-life-that-only-a-disk-recalls).
 - A Java client learns the epoch in a node's hello. One that connected before a restore finished has it only once it connects again.

@@ -123,6 +123,43 @@ class LivesTest {
     assertThat(lifeOf(first).isAfter(ahead)).isTrue();
   }
 
+  /** By its boot note the node goes on in every range, and otherwise in those without the peer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLifeThatOneRebootedPeerRecallsPartsNoTwoNodes(boolean resumes) {
+    TestCluster five = new TestCluster().plan(5);
+    TestNode faulty = five.node("n1");
+    TestNode peer = five.node("n2");
+    MemoryNotes notes = resumes ? new MemoryNotes() : null;
+    faulty.notes = notes;
+    five.startAll().run(5_000);
+    faulty.kill();
+    MemoryDisk old = faulty.disk.copy();
+
+    for (TestNode other : five.nodes.subList(2, 5)) {
+      five.severed.add(List.of(faulty.address, other.address));
+      five.severed.add(List.of(peer.address, other.address));
+    }
+    faulty.notes = null;
+    faulty.skewMillis = 86_400_000;
+    faulty.start();
+    five.run(3_000);
+    Life ahead = peer.host.lives().of(faulty.id()).life();
+    List.of(faulty, peer).forEach(TestNode::kill);
+    five.severed.clear();
+
+    faulty.disk = old;
+    faulty.notes = notes;
+    faulty.skewMillis = 0;
+    faulty.start();
+    five.run(4_000);
+    peer.start();
+    five.await("all are ready", 5_000, () -> five.nodes.stream().allMatch(TestNode::isReady));
+
+    assertThat(peer.host.lives().of(faulty.id()).life().isAfter(ahead)).isTrue();
+    assertThat(five.isWhole(3)).isTrue();
+  }
+
   @Test
   void aFolderFromATrialAtTheSameAddressesPutsNoRealNodeOut() {
     start();

@@ -32,9 +32,12 @@ public interface KnownLives {
   /** True until a peer is found to have this node's history, and while that is disputed. */
   boolean mayBeFromATrial();
 
+  /** Whether peers share the last commit of every range here, as they would not a trial's. */
+  boolean isFromNoTrial();
+
   /**
-   * Whether all peers run and have this node's history, and still no replica here has a leader.
-   * That must have held at every call for many seconds.
+   * Whether all peers run and have this node's history, and still no replica that it shares with
+   * that one has a leader. That must have held at every call for many seconds.
    */
-  boolean isShunned();
+  boolean isShunnedBy(long node);
 }

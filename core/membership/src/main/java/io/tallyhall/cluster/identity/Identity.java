@@ -179,9 +179,9 @@ public final class Identity {
    * A folder from a trial recalls later lives too, which must not stop a node that counts. But
    * beside such a folder, the real nodes would elect a leader.
    */
-  private void outrankedBy(Known told) {
+  private void outrankedBy(Known told, long teller) {
     Life later = told.life();
-    if (told.recalled() && life.counts() && !life.isShunned()) {
+    if (told.recalled() && life.counts() && !life.isShunnedBy(teller)) {
       return;
     }
     if (later.place() == book.self().place()) {

@@ -77,8 +77,8 @@ final class OwnLife {
     return host().anyReplicaCounts();
   }
 
-  boolean isShunned() {
-    return host().lives().isShunned();
+  boolean isShunnedBy(long node) {
+    return host().lives().isShunnedBy(node);
   }
 
   /** The next start begins another. */

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,7 @@ public final class LifeOrder {
   private final long self;
   private final KnownLives lives;
   private final Supplier<Set<Long>> peers;
-  private final Consumer<Known> outranked;
+  private final ObjLongConsumer<Known> outranked;
   private final Long2ObjectLinkedOpenHashMap<Link> links = new Long2ObjectLinkedOpenHashMap<>();
 
   /** By the peer that recalls them, lives that are later than this node has heard. */
@@ -75,14 +75,14 @@ public final class LifeOrder {
 
   /**
    * @param peers gives the same set until they change
-   * @param outranked is given a later life of this node's own identity
+   * @param outranked is given a later life of this node's own identity, and who has told of it
    */
   public LifeOrder(
       long self,
       RandomGenerator random,
       KnownLives lives,
       Supplier<Set<Long>> peers,
-      Consumer<Known> outranked) {
+      ObjLongConsumer<Known> outranked) {
     this.self = self;
     this.lives = lives;
     this.peers = peers;
@@ -124,7 +124,7 @@ public final class LifeOrder {
       if (row.node() == sender && replacesAnotherLife(row)) {
         challenge(link, row);
       } else if (!isRecalledOfAnother(row)) {
-        learn(row);
+        learn(row, sender);
       }
     }
     if (!stamp.list().isEmpty() && own().number() != ownNumber) {
@@ -140,6 +140,10 @@ public final class LifeOrder {
     } else if (known.life().number() != stamp.life() && !isUnproven) {
       // The next list shows it the later life.
       link.heardThere = 0;
+      if (known.recalled() && sharesItsPlace(stamp, sender, known) && lives.isFromNoTrial()) {
+        // So the sender need not doubt it, and overtakes it.
+        lives.put(sender, new Known(known.life(), false));
+      }
       return known.recalled() ? Trust.CALLS_OUT_OF_STEP : Trust.NOTHING;
     }
     if (!stamp.list().isEmpty() && !covers(link.heardHere, stamp.version())) {
@@ -156,6 +160,13 @@ public final class LifeOrder {
       return Trust.CALLS_OUT_OF_STEP;
     }
     return weighRecalled(sender, link) && lives.isKept(sender) ? Trust.EVERYTHING : Trust.CALLS;
+  }
+
+  /** A trial that committed nothing may have had other addresses, which would end the sender. */
+  private static boolean sharesItsPlace(LifeStamp stamp, long sender, Known later) {
+    return stamp.list().stream()
+        .anyMatch(
+            row -> row.node() == sender && row.known().life().place() == later.life().place());
   }
 
   private boolean replacesAnotherLife(Row row) {
@@ -183,7 +194,7 @@ public final class LifeOrder {
       return true;
     }
     link.claim = null;
-    learn(claim);
+    learn(claim, claim.node());
     return false;
   }
 
@@ -225,12 +236,12 @@ public final class LifeOrder {
     return known == null || row.known().life().isAfter(known.life());
   }
 
-  private void learn(Row row) {
+  private void learn(Row row, long teller) {
     Known told = row.known();
     boolean isLater = isLaterThanKnown(row);
     if (row.node() == self) {
       if (isLater) {
-        outranked.accept(told);
+        outranked.accept(told, teller);
       }
     } else if (isLater
         || (!told.recalled() && new Known(told.life(), true).equals(lives.of(row.node())))) {

@@ -30,7 +30,7 @@ class LifeOrderTest {
       life = new Life(0, start, 100 * id + start);
       lives.put(id, new Known(life, false));
       Set<Long> peers = Set.of(id % 3 + 1, (id + 1) % 3 + 1);
-      order = new LifeOrder(id, random, lives, () -> peers, outrankedBy::add);
+      order = new LifeOrder(id, random, lives, () -> peers, (life, _) -> outrankedBy.add(life));
     }
 
     Trust hears(Run sender) {

@@ -13,6 +13,7 @@ final class MemoryLives implements KnownLives {
   final Set<Long> voided = new HashSet<>();
   boolean asking;
   boolean isSuspect;
+  boolean isConfirmed;
 
   private final Map<Long, Known> known = new HashMap<>();
   private long changes;
@@ -54,7 +55,12 @@ final class MemoryLives implements KnownLives {
   }
 
   @Override
-  public boolean isShunned() {
+  public boolean isFromNoTrial() {
+    return isConfirmed;
+  }
+
+  @Override
+  public boolean isShunnedBy(long node) {
     return false;
   }
 

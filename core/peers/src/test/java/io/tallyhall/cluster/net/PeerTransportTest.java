@@ -157,7 +157,7 @@ class PeerTransportTest {
             },
             book);
     links.orderLivesBy(
-        new LifeOrder(id, new SplittableRandom(id), new MemoryLives(), Set::of, _ -> {}));
+        new LifeOrder(id, new SplittableRandom(id), new MemoryLives(), Set::of, (_, _) -> {}));
     links.enter(cluster);
     links.listen(
         Peers.Topic.RAFT, (_, message) -> received.add(message.length == 0 ? 0 : (int) message[0]));

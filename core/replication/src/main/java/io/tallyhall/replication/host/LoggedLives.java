@@ -3,11 +3,15 @@ package io.tallyhall.replication.host;
 import io.tallyhall.platform.KnownLives;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.local.HostContext;
+import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.ReplicaRegistry;
 import io.tallyhall.replication.persistence.ReplicaLog;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.LifeKnown;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +29,17 @@ final class LoggedLives implements KnownLives {
 
   private record Row(Known known, long ticket) {}
 
+  private record Shunning(long sinceNanos, long lookedNanos) {}
+
   private final HostContext host;
   private final ReplicaLog log;
   private final ReplicaRegistry replicas;
   private final LinkedHashMap<Long, Row> rows = new LinkedHashMap<>(64, 0.75f, true);
+  private final Map<Long, Shunning> shunnings = new HashMap<>();
   private long changes;
-  private long shunnedSinceNanos;
-  private long lookedNanos;
 
   LoggedLives(HostContext host, ReplicaRegistry replicas, Collection<LifeKnown> stored) {
     this.host = host;
-    this.shunnedSinceNanos = host.nanos();
-    this.lookedNanos = host.nanos();
     this.log = host.replicaLog();
     this.replicas = replicas;
     for (LifeKnown row : stored) {
@@ -100,14 +103,23 @@ final class LoggedLives implements KnownLives {
   }
 
   @Override
-  public boolean isShunned() {
-    if (host.hasPassed(SHUNNED_AFTER_MILLIS / 2, lookedNanos)
-        || replicas.any(replica -> replica.raft().leader() != Raft.NOBODY)
+  public boolean isFromNoTrial() {
+    return replicas.histories().isWhollyConfirmed();
+  }
+
+  @Override
+  public boolean isShunnedBy(long node) {
+    shunnings.values().removeIf(it -> host.hasPassed(SHUNNED_AFTER_MILLIS / 2, it.lookedNanos()));
+    Shunning before = shunnings.remove(node);
+    Predicate<LocalReplica> isShared = replica -> replica.raft().membership().contains(node);
+    if (!replicas.any(isShared)
+        || replicas.any(isShared.and(replica -> replica.raft().leader() != Raft.NOBODY))
         || !replicas.histories().allMembersHaveJustAgreed()) {
-      shunnedSinceNanos = host.nanos();
+      return false;
     }
-    lookedNanos = host.nanos();
-    return host.hasPassed(SHUNNED_AFTER_MILLIS, shunnedSinceNanos);
+    long sinceNanos = before == null ? host.nanos() : before.sinceNanos();
+    shunnings.put(node, new Shunning(sinceNanos, host.nanos()));
+    return host.hasPassed(SHUNNED_AFTER_MILLIS, sinceNanos);
   }
 
   @Override

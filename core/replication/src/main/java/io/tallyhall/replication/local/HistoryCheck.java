@@ -233,6 +233,15 @@ public final class HistoryCheck {
     return hasADispute() || (!members.isEmpty() && members.stream().noneMatch(this::accepts));
   }
 
+  /** Whether peers share the last commit of each range that this run found. Asks them if not. */
+  public boolean isWhollyConfirmed() {
+    unconfirmed.removeIf(group -> replicas.get(group) == null);
+    if (!unconfirmed.isEmpty()) {
+      members.forEach(node -> ask(node, peer(node), PATIENCE));
+    }
+    return unconfirmed.isEmpty() && rivals.isEmpty() && !mayBeFromATrial();
+  }
+
   /** Asks them again, since one may have restarted on another folder. */
   public boolean allMembersHaveJustAgreed() {
     members.forEach(node -> ask(node, peer(node), PATIENCE));
