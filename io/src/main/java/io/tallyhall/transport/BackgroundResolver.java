@@ -1,8 +1,10 @@
 package io.tallyhall.transport;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.resolver.AbstractAddressResolver;
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;
-import io.netty.resolver.InetNameResolver;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks names up with the JVM's resolver, but off the event loop, which Netty's default would
@@ -25,39 +28,89 @@ public final class BackgroundResolver extends AddressResolverGroup<InetSocketAdd
   private final Map<String, CompletableFuture<List<InetAddress>>> underWay =
       new ConcurrentHashMap<>();
 
-  /** One entry for each node's name that has several addresses. */
-  private final Map<String, Integer> turns = new ConcurrentHashMap<>();
+  /** One entry for each node's name and port, if the name has several addresses. */
+  private final Map<InetSocketAddress, Turns> turns = new ConcurrentHashMap<>();
+
+  /** Each connection takes the next address, since any may be down. */
+  private static final class Turns {
+    private int taken;
+
+    /** That of the last connection; null after one has failed. A node may listen on only one. */
+    private @Nullable Class<?> family;
+
+    Turns(InetAddress first) {
+      family = first.getClass();
+    }
+
+    synchronized InetAddress next(List<InetAddress> all) {
+      List<InetAddress> alike = all.stream().filter(each -> each.getClass() == family).toList();
+      List<InetAddress> tried = alike.isEmpty() ? all : alike;
+      return tried.get(Math.floorMod(taken++, tried.size()));
+    }
+
+    synchronized void note(@Nullable InetAddress reached) {
+      family = reached == null ? null : reached.getClass();
+    }
+  }
 
   private BackgroundResolver() {}
 
+  /** For a bootstrap that has this resolver. {@code remote} is unresolved. */
+  public ChannelFuture connect(Bootstrap bootstrap, InetSocketAddress remote) {
+    ChannelFuture connecting = bootstrap.connect(remote);
+    return connecting.addListener(
+        result ->
+            note(
+                remote,
+                result.isSuccess()
+                        && connecting.channel().remoteAddress() instanceof InetSocketAddress reached
+                    ? reached.getAddress()
+                    : null));
+  }
+
+  void note(InetSocketAddress remote, @Nullable InetAddress reached) {
+    Turns known = turns.get(remote);
+    if (known != null) {
+      known.note(reached);
+    }
+  }
+
   @Override
   protected AddressResolver<InetSocketAddress> newResolver(EventExecutor loop) {
-    return new InetNameResolver(loop) {
+    return new AbstractAddressResolver<>(loop, InetSocketAddress.class) {
       @Override
-      protected void doResolve(String host, Promise<InetAddress> promise) {
-        complete(promise, host, all -> inTurn(host, all));
+      protected boolean doIsResolved(InetSocketAddress remote) {
+        return !remote.isUnresolved();
       }
 
       @Override
-      protected void doResolveAll(String host, Promise<List<InetAddress>> promise) {
-        complete(promise, host, all -> all);
+      protected void doResolve(InetSocketAddress remote, Promise<InetSocketAddress> promise) {
+        complete(
+            promise, remote, all -> new InetSocketAddress(inTurn(remote, all), remote.getPort()));
       }
-    }.asAddressResolver();
+
+      @Override
+      protected void doResolveAll(
+          InetSocketAddress remote, Promise<List<InetSocketAddress>> promise) {
+        complete(
+            promise,
+            remote,
+            all ->
+                all.stream().map(each -> new InetSocketAddress(each, remote.getPort())).toList());
+      }
+    };
   }
 
-  /** Each connection takes the next address of the first one's family, since any may be down. */
-  InetAddress inTurn(String host, List<InetAddress> all) {
-    List<InetAddress> alike =
-        all.stream().filter(each -> each.getClass().equals(all.get(0).getClass())).toList();
-    if (alike.size() == 1) {
-      return alike.get(0);
-    }
-    return alike.get(Math.floorMod(turns.merge(host, 1, Integer::sum) - 1, alike.size()));
+  InetAddress inTurn(InetSocketAddress remote, List<InetAddress> all) {
+    return all.size() == 1
+        ? all.get(0)
+        : turns.computeIfAbsent(remote, absent -> new Turns(all.get(0))).next(all);
   }
 
-  private <T> void complete(Promise<T> promise, String host, Function<List<InetAddress>, T> pick) {
+  private <T> void complete(
+      Promise<T> promise, InetSocketAddress remote, Function<List<InetAddress>, T> pick) {
     var unused =
-        lookUp(host)
+        lookUp(remote.getHostString())
             .handle(
                 (all, failure) ->
                     failure == null

@@ -124,7 +124,8 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     InetSocketAddress remote = parseAddress(address);
     hello = Hello.of(settings.token(), settings.wantsWaits()).toFrame();
     ChannelFuture connecting =
-        bootstrap.clone().handler(initializer(remote, settings.tls())).connect(remote);
+        BackgroundResolver.SHARED.connect(
+            bootstrap.clone().handler(initializer(remote, settings.tls())), remote);
     channel = connecting.channel();
     awaitStep("its name was not looked up, or it was not reached, in time");
     var unused =

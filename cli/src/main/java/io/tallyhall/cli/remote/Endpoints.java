@@ -1,16 +1,16 @@
 package io.tallyhall.cli.remote;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
 import io.tallyhall.api.Status;
-import java.io.ByteArrayInputStream;
+import io.tallyhall.server.net.HttpCaller;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.NoRouteToHostException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,8 +26,17 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
+import org.apache.hc.client5.http.ConnectTimeoutException;
+import org.apache.hc.client5.http.classic.HttpClient;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.jspecify.annotations.Nullable;
 
 /** The addresses given as {@code --url}: how each has behaved, and one attempt at one of them. */
 final class Endpoints {
@@ -43,6 +52,9 @@ final class Endpoints {
 
   /** A healthy node answers within 2 s, if only with "unknown". */
   private static final Duration LONGEST_SILENCE = Duration.ofMillis(2_500);
+
+  /** Of one name, if they are silent. Those that refuse take no time. */
+  private static final int ADDRESSES_TRIED_IN_TIME = 4;
 
   /** A node of 0.5.0 says "busy". */
   private static final List<String> WITH_TICKETS = List.of("ticket", "busy");
@@ -60,15 +72,16 @@ final class Endpoints {
   private boolean probed;
 
   /**
+   * @param trust null for the JDK's authorities
    * @param useWholeTimeout whether to use the whole timeout even if no node has ever answered
    */
   Endpoints(
-      HttpClient.Builder http,
+      @Nullable SSLContext trust,
       List<String> urls,
       String token,
       Duration timeout,
       boolean useWholeTimeout) {
-    this.http = http.version(HttpClient.Version.HTTP_1_1).connectTimeout(timeout).build();
+    this.http = HttpCaller.create(trust, timeout.dividedBy(ADDRESSES_TRIED_IN_TIME));
     this.urls = urls.stream().distinct().toList();
     this.token = token;
     this.timeout = timeout;
@@ -133,44 +146,59 @@ final class Endpoints {
 
   /** Cancelling the result closes the attempt's connection. */
   CompletableFuture<AttemptResult> attempt(String url, Call call) {
-    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call.path()));
-    if (call.body() instanceof BinaryNode bytes) {
-      request.header("Content-Type", BINARY).method(call.method(), streamed(bytes.binaryValue()));
-    } else {
-      request
-          .header("Content-Type", "application/json")
-          .method(
-              call.method(),
-              HttpRequest.BodyPublishers.ofString(Objects.toString(call.body(), "")));
-    }
-    call.headers().forEach(request::header);
-    if (!token.isEmpty()) {
-      request.header("Authorization", "Bearer " + token);
-    }
-    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
-        .handle(
-            (response, failure) ->
-                failure == null ? read(url, call, response) : failed(url, failure));
+    var result = new CompletableFuture<AttemptResult>();
+    ClassicHttpRequest request = requestOf(url, call);
+    Thread sender =
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                result.complete(http.execute(request, response -> read(url, call, response)));
+              } catch (IOException | RuntimeException e) {
+                result.complete(failed(url, e));
+              } catch (Error e) {
+                result.completeExceptionally(e);
+              }
+            });
+    var _ =
+        result.exceptionally(
+            _ -> {
+              sender.interrupt();
+              return null;
+            });
+    return result;
   }
 
-  /** {@code ofByteArray} keeps a whole copy until the answer, which the collector must move. */
-  private static HttpRequest.BodyPublisher streamed(byte[] body) {
-    return HttpRequest.BodyPublishers.fromPublisher(
-        HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)),
-        body.length);
+  private ClassicHttpRequest requestOf(String url, Call call) {
+    var request = new BasicClassicHttpRequest(call.method(), URI.create(url + call.path()));
+    if (call.body() instanceof BinaryNode bytes) {
+      request.setHeader("Content-Type", BINARY);
+      request.setEntity(new ByteArrayEntity(bytes.binaryValue(), null));
+    } else {
+      request.setHeader("Content-Type", "application/json");
+      request.setEntity(
+          new ByteArrayEntity(Objects.toString(call.body(), "").getBytes(UTF_8), null));
+    }
+    call.headers().forEach(request::setHeader);
+    if (!token.isEmpty()) {
+      request.setHeader("Authorization", "Bearer " + token);
+    }
+    return request;
   }
 
   /** A proxy's own error says nothing of what the node did, even if it is JSON. */
-  private AttemptResult read(String url, Call call, HttpResponse<byte[]> response) {
+  private AttemptResult read(String url, Call call, ClassicHttpResponse response)
+      throws IOException {
+    HttpEntity entity = response.getEntity();
+    byte[] body = entity == null ? new byte[0] : entity.getContent().readAllBytes();
     if (BINARY.equals(call.headers().get("Accept"))
-        && response.statusCode() == Status.OK.httpCode()
-        && response.headers().allValues("Content-Type").contains(BINARY)) {
-      return new AttemptResult.Answered(new BinaryNode(response.body()), true);
+        && response.getCode() == Status.OK.httpCode()
+        && entity != null
+        && BINARY.equals(entity.getContentType())) {
+      return new AttemptResult.Answered(new BinaryNode(body), true);
     }
-    AttemptResult foreign =
-        lost(url, "HTTP " + response.statusCode() + " without Tallyhall's JSON");
+    AttemptResult foreign = lost(url, "HTTP " + response.getCode() + " without Tallyhall's JSON");
     try {
-      JsonNode answer = Api.JSON.readTree(response.body());
+      JsonNode answer = Api.JSON.readTree(body);
       String word = answer.path("status").asText();
       String ticket = answer.path("ticket").asText();
       if (WITH_TICKETS.contains(word) && ticket.matches("\\d+")) {
@@ -178,7 +206,7 @@ final class Endpoints {
         return new AttemptResult.Ticket(ticket);
       }
       Status status = Status.valueOf(word.toUpperCase(Locale.ROOT));
-      if (status.httpCode() / 100 != response.statusCode() / 100) {
+      if (status.httpCode() / 100 != response.getCode() / 100) {
         return foreign;
       }
       worthWaitingFor = true;
@@ -188,9 +216,11 @@ final class Endpoints {
     }
   }
 
-  private static AttemptResult failed(String url, Throwable failure) {
-    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-    if (cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException) {
+  private static AttemptResult failed(String url, Throwable cause) {
+    if (cause instanceof ConnectException
+        || cause instanceof ConnectTimeoutException
+        || cause instanceof NoRouteToHostException
+        || cause instanceof UnknownHostException) {
       return new AttemptResult.NotSent(
           "cannot reach " + url + "; start a cluster with `tallyhall dev`, or give --url", false);
     } else if (!(cause instanceof SSLException)) {

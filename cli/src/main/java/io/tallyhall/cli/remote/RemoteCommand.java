@@ -8,7 +8,6 @@ import io.tallyhall.files.TextFile;
 import io.tallyhall.transport.LinkSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -114,10 +113,7 @@ abstract class RemoteCommand implements Callable<Integer> {
     if (timeoutSeconds < 1) {
       throw new IllegalArgumentException("--timeout must be 1 second or more");
     }
-    HttpClient.Builder http = HttpClient.newBuilder();
-    if (authority != null) {
-      http.sslContext(trusting(authority));
-    }
+    SSLContext trust = authority == null ? null : trusting(authority);
     String token =
         tokenFile != null
             ? TextFile.readToken(tokenFile)
@@ -127,7 +123,7 @@ abstract class RemoteCommand implements Callable<Integer> {
     }
     return new Api(
         new Endpoints(
-            http,
+            trust,
             urls.stream().map(url -> url.strip().replaceFirst("/$", "")).toList(),
             token.strip(),
             Duration.ofSeconds(timeoutSeconds),

@@ -9,7 +9,6 @@ import io.tallyhall.api.Status;
 import io.tallyhall.cli.ProcessCluster;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -137,7 +136,7 @@ class ApiTest {
   @Test
   void anAddressThatIsNoNodeIsGivenUpUnlessATimeoutWasAskedFor() throws IOException {
     List<String> urls = List.of(node("proxy"));
-    Api api = new Api(new Endpoints(HttpClient.newBuilder(), urls, "", Duration.ofHours(1), false));
+    Api api = new Api(new Endpoints(null, urls, "", Duration.ofHours(1), false));
     assertThatThrownBy(() -> api.get("/v1/x")).hasMessageContaining("without Tallyhall's JSON");
   }
 
@@ -154,9 +153,7 @@ class ApiTest {
   }
 
   private static Api api(int seconds, String... urls) {
-    return new Api(
-        new Endpoints(
-            HttpClient.newBuilder(), List.of(urls), "", Duration.ofSeconds(seconds), true));
+    return new Api(new Endpoints(null, List.of(urls), "", Duration.ofSeconds(seconds), true));
   }
 
   private static String deadNode() {

@@ -10,7 +10,6 @@ import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +32,7 @@ class HttpClusterAccessTest {
   @Test
   void aListedAddressThatLeadsToAnotherClusterCountsAsSilent() throws IOException {
     List<String> urls = List.of("http://" + node(1, node(2, "")));
-    var endpoints = new Endpoints(HttpClient.newBuilder(), urls, "", Duration.ofMinutes(1), true);
+    var endpoints = new Endpoints(null, urls, "", Duration.ofMinutes(1), true);
     var access = new HttpClusterAccess(new Api(endpoints), false);
     assertThat(access.nodes()).containsExactly("n");
     assertThatThrownBy(
@@ -50,7 +49,7 @@ class HttpClusterAccessTest {
     String silent = node(0, member);
     List<String> urls =
         Stream.of(node(1, member), removed, silent).map(address -> "http://" + address).toList();
-    var endpoints = new Endpoints(HttpClient.newBuilder(), urls, "", Duration.ofMinutes(1), true);
+    var endpoints = new Endpoints(null, urls, "", Duration.ofMinutes(1), true);
 
     assertThat(new HttpClusterAccess(new Api(endpoints), true).nodes())
         .contains("n", "at " + removed, "http://" + silent);
@@ -61,7 +60,7 @@ class HttpClusterAccessTest {
   @ValueSource(booleans = {false, true})
   void urlsOfTwoClustersAreRefused(boolean salvage) throws IOException {
     List<String> urls = List.of("http://" + node(1, node(1, "")), "http://" + node(2, node(2, "")));
-    var endpoints = new Endpoints(HttpClient.newBuilder(), urls, "", Duration.ofMinutes(1), true);
+    var endpoints = new Endpoints(null, urls, "", Duration.ofMinutes(1), true);
 
     assertThatThrownBy(new HttpClusterAccess(new Api(endpoints), salvage)::nodes)
         .hasMessageContainingAll("more than one cluster", urls.getFirst(), urls.getLast());

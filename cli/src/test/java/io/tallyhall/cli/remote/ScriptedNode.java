@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,7 +26,7 @@ final class ScriptedNode implements AutoCloseable {
 
   Api api() {
     List<String> urls = List.of("http://127.0.0.1:" + server.getAddress().getPort());
-    return new Api(new Endpoints(HttpClient.newBuilder(), urls, "", Duration.ofMinutes(1), true));
+    return new Api(new Endpoints(null, urls, "", Duration.ofMinutes(1), true));
   }
 
   @Override

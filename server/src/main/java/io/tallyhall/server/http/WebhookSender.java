@@ -8,14 +8,16 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.tallyhall.api.Alert;
 import io.tallyhall.platform.AlertReceiver;
 import io.tallyhall.server.metrics.Metrics;
+import io.tallyhall.server.net.HttpCaller;
 import io.tallyhall.server.security.Webhook;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.HttpURLConnection;
-import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +25,12 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.hc.client5.http.classic.HttpClient;
+import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.utils.DateUtils;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,11 +42,22 @@ public final class WebhookSender {
   private static final TextForms.Names<Alert.Type> TYPES =
       new TextForms.Names<>(Alert.Type.values());
   private static final long WARN_EVERY_NANOS = 60_000_000_000L;
+  private static final int MOST_BYTES_READ = 64 << 10;
+  private static final Set<Integer> ASKING_TO_WAIT = Set.of(429, 502, 503, 504);
+
+  /** So that an alert gets many tries before it is given up. */
+  private static final long LONGEST_WAIT_SECONDS = 3_600;
+
+  /** Made at the first post, since many clusters have no webhook. */
+  private static final class Shared {
+    static final HttpClient HTTP = HttpCaller.create(null, Duration.ofSeconds(2));
+  }
 
   private final LongAdder taken = new LongAdder();
   private final LongAdder failed = new LongAdder();
   private final LongAdder dropped = new LongAdder();
   private volatile long warnedAtNanos = System.nanoTime() - WARN_EVERY_NANOS;
+  private volatile long quietUntilNanos = System.nanoTime();
   private volatile Map<String, String> settings = Map.of();
 
   public WebhookSender(Metrics metrics) {
@@ -50,10 +69,13 @@ public final class WebhookSender {
   }
 
   /** With this node's copy of the shared settings. */
-  public void update(Map<String, String> values) {
+  public synchronized void update(Map<String, String> values) {
     String before = settings.get(Webhook.SETTING);
     settings = values;
     Webhook changed = Objects.equals(before, values.get(Webhook.SETTING)) ? null : current();
+    if (changed != null) {
+      quietUntilNanos = System.nanoTime();
+    }
     if (changed != null && changed.hasGuessableSecret()) {
       log.warn(
           "Anyone who knows the webhook's URL can work out its secret. Run `tallyhall webhook set` again, and give the receiver the new secret");
@@ -73,10 +95,11 @@ public final class WebhookSender {
       @Override
       public void send(Alert alert, Consumer<Boolean> done) {
         Map<String, String> now = settings;
-        if (now.containsKey(Webhook.SETTING)) {
+        if (now.containsKey(Webhook.SETTING) && System.nanoTime() - quietUntilNanos >= 0) {
           long nowMs = requireNonNullElse(overrulingMillis.get(), System.currentTimeMillis());
           var _ =
-              withinTheTimeout(() -> post(requireNonNull(Webhook.in(now)), alert, nowMs / 1000))
+              withinTheTimeout(
+                      status -> post(requireNonNull(Webhook.in(now)), alert, nowMs, status))
                   .handle(WebhookSender.this::count)
                   .thenAccept(isTaken -> decisionThread.execute(() -> done.accept(isTaken)));
         } else {
@@ -93,21 +116,17 @@ public final class WebhookSender {
   }
 
   /** A connection's own timeouts would not cover an answer that trickles in. */
-  private static CompletableFuture<Integer> withinTheTimeout(Supplier<Integer> post) {
+  private static CompletableFuture<Integer> withinTheTimeout(
+      Consumer<CompletableFuture<Integer>> post) {
     var status = new CompletableFuture<Integer>();
-    Thread poster =
-        Thread.startVirtualThread(
+    Thread poster = Thread.startVirtualThread(() -> post.accept(status));
+    CompletableFuture.delayedExecutor(AlertReceiver.TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .execute(
             () -> {
-              var _ = status.completeAsync(post, Runnable::run);
+              status.completeExceptionally(new TimeoutException());
+              poster.interrupt();
             });
-    return status
-        .orTimeout(AlertReceiver.TIMEOUT_MS, TimeUnit.MILLISECONDS)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure instanceof TimeoutException) {
-                poster.interrupt();
-              }
-            });
+    return status;
   }
 
   private boolean count(@Nullable Integer status, @Nullable Throwable failure) {
@@ -134,28 +153,45 @@ public final class WebhookSender {
     }
   }
 
-  /** The JDK's newer client cannot call a host with an underscore. */
-  private static int post(Webhook webhook, Alert alert, long epochSeconds) {
+  private void post(Webhook webhook, Alert alert, long nowMs, CompletableFuture<Integer> status) {
     String id = "msg_" + alert.id();
     byte[] body = body(alert);
-    try {
-      var post = (HttpURLConnection) URI.create(webhook.url()).toURL().openConnection();
-      post.setInstanceFollowRedirects(false);
-      post.setDoOutput(true);
-      post.setRequestProperty("Content-Type", "application/json");
-      post.setRequestProperty("User-Agent", "Tallyhall");
-      post.setRequestProperty("webhook-id", id);
-      post.setRequestProperty("webhook-timestamp", Long.toString(epochSeconds));
-      post.setRequestProperty("webhook-signature", webhook.signature(id, epochSeconds, body));
-      post.getOutputStream().write(body);
-      int status = post.getResponseCode();
-      // Closing the answer frees the connection for the next post.
-      try (var _ = status < 400 ? post.getInputStream() : post.getErrorStream()) {
-        return status;
+    var post = new HttpPost(webhook.url());
+    post.setHeader("Content-Type", "application/json");
+    post.setHeader("webhook-id", id);
+    post.setHeader("webhook-timestamp", nowMs / 1000);
+    post.setHeader("webhook-signature", webhook.signature(id, nowMs / 1000, body));
+    post.setEntity(new ByteArrayEntity(body, null));
+    try (ClassicHttpResponse answer = Shared.HTTP.executeOpen(null, post, null)) {
+      keepTheWaitOf(answer, webhook, nowMs);
+      status.complete(answer.getCode());
+      // An answer that is read to its end frees the connection for the next post.
+      if (answer.getEntity() != null
+          && answer.getEntity().getContent().readNBytes(MOST_BYTES_READ).length
+              == MOST_BYTES_READ) {
+        post.cancel();
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException | RuntimeException e) {
+      status.completeExceptionally(e);
     }
+  }
+
+  private synchronized void keepTheWaitOf(ClassicHttpResponse answer, Webhook from, long nowMs) {
+    Header header = answer.getFirstHeader("Retry-After");
+    if (header != null && ASKING_TO_WAIT.contains(answer.getCode()) && from.equals(current())) {
+      long untilNanos = System.nanoTime() + waitIn(header.getValue(), nowMs).toNanos();
+      quietUntilNanos = untilNanos - quietUntilNanos > 0 ? untilNanos : quietUntilNanos;
+    }
+  }
+
+  /** What a {@code Retry-After} asks for, as seconds or as a date. */
+  static Duration waitIn(String header, long nowMs) {
+    Instant date = DateUtils.parseStandardDate(header);
+    double seconds =
+        header.matches("\\d+")
+            ? Double.parseDouble(header)
+            : date == null ? 0 : Math.ceil((date.toEpochMilli() - nowMs) / 1000.0);
+    return Duration.ofSeconds((long) Math.clamp(seconds, 0, LONGEST_WAIT_SECONDS));
   }
 
   private static byte[] body(Alert alert) {

@@ -157,13 +157,15 @@ public final class Sockets {
       @Nullable SslContext tls,
       Consumer<Channel> prepare,
       Consumer<Throwable> failed) {
-    new Bootstrap()
-        .group(loop)
-        .channel(CHANNEL_TYPE)
-        .resolver(BackgroundResolver.SHARED)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DirectSocket.CONNECT_TIMEOUT_MS)
-        .handler(initializer(tls, prepare))
-        .connect(address.host(), address.port())
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(loop)
+            .channel(CHANNEL_TYPE)
+            .resolver(BackgroundResolver.SHARED)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DirectSocket.CONNECT_TIMEOUT_MS)
+            .handler(initializer(tls, prepare));
+    BackgroundResolver.SHARED
+        .connect(bootstrap, InetSocketAddress.createUnresolved(address.host(), address.port()))
         .addListener(
             dialled -> {
               if (!dialled.isSuccess()) {

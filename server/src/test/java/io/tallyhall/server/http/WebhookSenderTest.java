@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,5 +60,50 @@ class WebhookSenderTest {
     } finally {
       receiver.stop(0);
     }
+  }
+
+  @Test
+  void aReceiversWaitIsKeptUntilTheWebhookChanges() throws Exception {
+    AtomicInteger posts = new AtomicInteger();
+    HttpServer receiver = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    receiver.createContext(
+        "/",
+        call -> {
+          call.getResponseHeaders().set("Retry-After", "600");
+          call.sendResponseHeaders(posts.incrementAndGet() == 1 ? 429 : 204, -1);
+          call.close();
+        });
+    receiver.start();
+    try (var disk = new FolderDisk(folder)) {
+      var sender = new WebhookSender(new Metrics(disk, 1));
+      String url = "http://127.0.0.1:" + receiver.getAddress().getPort() + "/alerts";
+      sender.update(Map.of(Webhook.SETTING, Webhook.withNewSecret(url).settingValue()));
+
+      assertThat(List.of(isTakenFrom(sender), isTakenFrom(sender))).containsOnly(false);
+      assertThat(posts).hasValue(1);
+      sender.update(Map.of(Webhook.SETTING, Webhook.withNewSecret(url).settingValue()));
+      assertThat(List.of(isTakenFrom(sender), isTakenFrom(sender))).containsOnly(true);
+    } finally {
+      receiver.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "60, 60",
+    "99999999999999999999999, 3600",
+    "'Thu, 01 Jan 1970 00:02:00 GMT', 110",
+    "'Thu, 01 Jan 1970 00:00:01 GMT', 0",
+    "-5, 0",
+    "soon, 0"
+  })
+  void aWaitIsSecondsOrADateAndAtMostAnHour(String header, long seconds) {
+    assertThat(WebhookSender.waitIn(header, 10_000)).hasSeconds(seconds);
+  }
+
+  private static boolean isTakenFrom(WebhookSender sender) throws Exception {
+    var taken = new CompletableFuture<Boolean>();
+    sender.answeringOn(Runnable::run, () -> null).send(ALERT, taken::complete);
+    return taken.get();
   }
 }
