@@ -34,6 +34,23 @@ tests:
       - expr: *pages
         eval_time: 10m
         exp_samples: [{labels: '{alertname="TallyhallNoNodeReady"}', value: 1}]
+  - name: a stopped range pages with its workspace and cause, and a rebuilt replica does not
+    interval: 30s
+    input_series:
+      - {series: 'tallyhall_stopped_replica{range="7",workspace="acme",cause="AssertionError: holding 1 of 0"}', values: 1x20}
+      - {series: 'tallyhall_stopped_replica{range="8",workspace="zeta",cause="AssertionError"}', values: _x8 1 stale}
+      - {series: 'tallyhall_leader_faults_total', values: 0x5 1x15}
+    alert_rule_test:
+      - alertname: TallyhallRangeStopped
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: page, range: "7", workspace: acme, cause: "AssertionError: holding 1 of 0"}
+            exp_annotations: {summary: "Range 7 has stopped at a command of the workspace 'acme': AssertionError: holding 1 of 0"}
+      - alertname: TallyhallLeaderFaults
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A bug has failed calls on this node; its log has the cause."}
   - name: callers get only moving
     interval: 1m
     input_series:

@@ -18,6 +18,16 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "A range has no leader; `tallyhall status` says what it waits for."}
+      # A replica that alone has stopped is rebuilt from its peers, usually within seconds.
+      - alert: TallyhallRangeStopped
+        expr: tallyhall_stopped_replica == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Range {{ $labels.range }} has stopped at a command of the workspace '{{ $labels.workspace }}': {{ $labels.cause }}"}
+      - alert: TallyhallLeaderFaults
+        expr: increase(tallyhall_leader_faults_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A bug has failed calls on this node; its log has the cause."}
       - alert: TallyhallNoAgreedTime
         expr: tallyhall_clock_known == 0
         for: 1m

@@ -71,6 +71,8 @@ final class StretchCopier {
   /** The replica that lacked keys of the range that is being copied. */
   private @Nullable String doubted;
 
+  private final Set<String> warnings = new TreeSet<>();
+
   private long forgottenThroughMs;
 
   StretchCopier(Run run, Bounds stretch, RandomGenerator random) {
@@ -266,11 +268,33 @@ final class StretchCopier {
   private BackupReply.Barrier barrierAt(String leader, Position first) throws IOException {
     stalledSinceMs.putIfAbsent(leader, cluster.millis());
     // The second barrier is past the first one's entry, which gives an idle range a fresh time.
-    var request = new BackupRequest.Barrier(first);
-    cluster.call(leader, request, BackupReply.Barrier.class);
+    BackupRequest request = new BackupRequest.Barrier(first);
+    try {
+      cluster.call(leader, request, BackupReply.Barrier.class);
+    } catch (ClusterAccess.Unavailable e) {
+      if (!hasAStoppedHome(first)) {
+        throw e;
+      }
+      request = new BackupRequest.BarrierWithoutHome(first);
+    }
     var barrier = cluster.call(leader, request, BackupReply.Barrier.class);
     stalledSinceMs.remove(leader);
+    if (barrier.lacks() != null && warnings.add(barrier.lacks())) {
+      run.out().accept("warning: " + barrier.lacks());
+    }
     return barrier;
+  }
+
+  private boolean hasAStoppedHome(Position first) {
+    Position home = first.firstOfWorkspace();
+    Optional<Replica> leader = home.equals(first) ? Optional.empty() : map.findLeader(home);
+    var request = new BackupRequest.Barrier(home);
+    try {
+      return leader.isPresent()
+          && cluster.call(leader.get().node(), request, BackupReply.Barrier.class).lacks() != null;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Keeps all the keys that the folder had there, since no survivor is known to have them. */

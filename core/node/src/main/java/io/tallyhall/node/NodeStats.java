@@ -1,7 +1,10 @@
 package io.tallyhall.node;
 
 import io.tallyhall.cluster.load.SlowResource;
+import io.tallyhall.replication.ReplicaStop;
 import io.tallyhall.storage.records.RecordStore;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param sleeping replicas here that are idle, and so cost no work
  * @param leaderless replicas here that know of no leader
  * @param recovering replicas here that may not vote yet
+ * @param stopped replicas here that apply nothing more, since an entry has thrown
+ * @param leaderFaults exceptions that have failed calls or put off work
  * @param merges ranges that those led here have absorbed
  * @param clockErrorMs how far this machine's clock is ahead of the agreed time
  * @param price see {@link io.tallyhall.cluster.load.Load}
@@ -21,6 +26,8 @@ public record NodeStats(
     int sleeping,
     int leaderless,
     int recovering,
+    List<ReplicaStop> stopped,
+    long leaderFaults,
     int peers,
     long merges,
     boolean clockKnown,
@@ -39,6 +46,8 @@ public record NodeStats(
         sleeping + lane.sleeping,
         leaderless + lane.leaderless,
         recovering + lane.recovering,
+        Stream.concat(stopped.stream(), lane.stopped.stream()).toList(),
+        leaderFaults + lane.leaderFaults,
         Math.max(peers, lane.peers),
         merges + lane.merges,
         clockKnown && (lane.clockKnown || lane.replicas == 0),

@@ -12,10 +12,10 @@ import java.util.function.Consumer;
  */
 final class LeadersRecords implements KeyRecords {
   private final KeyRecords store;
-  private final EntryRecords ofEntry;
+  private final EntryEffects ofEntry;
   private final Containment containment;
 
-  LeadersRecords(KeyRecords store, EntryRecords ofEntry, Containment containment) {
+  LeadersRecords(KeyRecords store, EntryEffects ofEntry, Containment containment) {
     this.store = store;
     this.ofEntry = ofEntry;
     this.containment = containment;

@@ -34,15 +34,17 @@ final class NodeContext extends TurnScheduler {
       Environment environment,
       AgreedClock agreedClock,
       KeyRecords records,
-      EntryRecords entryRecords,
+      EntryEffects entryEffects,
       RangeMessenger messenger,
       IntSupplier clusterFormat,
       LongSupplier clusterId,
       RangeService service) {
     super(environment, agreedClock);
     this.random = environment.random();
-    this.records = new LeadersRecords(records, entryRecords, containment());
-    this.messenger = messenger;
+    this.records = new LeadersRecords(records, entryEffects, containment());
+    this.messenger =
+        (to, message) ->
+            entryEffects.afterEntry(containment().forLeader(() -> messenger.send(to, message)));
     this.clusterFormat = clusterFormat;
     this.clusterId = clusterId;
     this.service = service;

@@ -19,7 +19,7 @@ public final class RangeMachines implements StateMachine.Factory {
   /** Null {@link #aside}. */
   private final @Nullable RangeService service;
 
-  private final EntryRecords records;
+  private final EntryEffects effects;
   private final LongConsumer restoredAt;
   private final NodeCalendar calendar;
   private final Version1 version1;
@@ -32,29 +32,29 @@ public final class RangeMachines implements StateMachine.Factory {
 
   RangeMachines(
       @Nullable RangeService service,
-      EntryRecords records,
+      EntryEffects effects,
       LongConsumer restoredAt,
       NodeCalendar calendar) {
     this.restoredAt = restoredAt;
     this.calendar = calendar;
     this.service = service;
-    this.records = records;
+    this.effects = effects;
     version1 = new Version1(calendar, this::wantCheckpoint);
   }
 
   @Override
   public StateMachine empty(Bounds bounds) {
-    return new RangeMachine(new Ledger(bounds, records), this);
+    return new RangeMachine(new Ledger(bounds, effects), this);
   }
 
   @Override
   public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
-    return new RangeMachine(LedgerImage.restore(bounds, records, version1, pieces), this);
+    return new RangeMachine(LedgerImage.restore(bounds, effects, version1, pieces), this);
   }
 
   @Override
   public StateMachine.Factory aside() {
-    return new RangeMachines(null, new EntryRecords((_, _, _, _) -> {}), _ -> {}, calendar);
+    return new RangeMachines(null, new EntryEffects((_, _, _, _) -> {}), _ -> {}, calendar);
   }
 
   @Override
@@ -75,8 +75,8 @@ public final class RangeMachines implements StateMachine.Factory {
     return requireNonNull(service);
   }
 
-  EntryRecords records() {
-    return records;
+  EntryEffects effects() {
+    return effects;
   }
 
   void afterMerge() {

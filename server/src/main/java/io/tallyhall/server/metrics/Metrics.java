@@ -35,6 +35,7 @@ public final class Metrics {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
   private static final double NANOS_PER_SECOND = 1e9;
+  private static final int MOST_STOPS_NAMED = 100;
   private static final double[] SECONDS = {
     0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 5
   };
@@ -74,6 +75,7 @@ public final class Metrics {
         .callback(this::reportAttempts)
         .register(registry);
     addNodeGauges();
+    addFaultGauges();
     addStateGauges();
     addProcessGauges();
     gauge("records", "Key records in sealed files", () -> state().stats().records().records());
@@ -183,6 +185,27 @@ public final class Metrics {
         "tallyhall_decision_thread_busy_seconds_total",
         "CPU time of a decision thread, on average",
         () -> state().busyNanos() / NANOS_PER_SECOND);
+  }
+
+  private void addFaultGauges() {
+    GaugeWithCallback.builder()
+        .name("tallyhall_stopped_replica")
+        .help("1 for each replica here that applies nothing more, since an entry has thrown")
+        .labelNames("range", "workspace", "cause")
+        .callback(
+            report -> {
+              // Two lanes have the same range while one replaces the other.
+              state().stats().stopped().stream()
+                  .map(stop -> List.of(Long.toString(stop.group()), stop.workspace(), stop.cause()))
+                  .distinct()
+                  .limit(MOST_STOPS_NAMED)
+                  .forEach(labels -> report.call(1, labels.toArray(String[]::new)));
+            })
+        .register(registry);
+    counter(
+        "tallyhall_leader_faults_total",
+        "Exceptions that have failed calls or put off work that was due",
+        () -> state().stats().leaderFaults());
   }
 
   private void addStateGauges() {

@@ -54,6 +54,7 @@ public final class HealthCheck {
       long missing =
           Stream.of(
                   lacking,
+                  reports.stoppedVoters(group),
                   nodesOf(stuck, HealthCheck::isRecovering),
                   reports.liveVotersBehind(group))
               .flatMap(List::stream)
@@ -126,7 +127,9 @@ public final class HealthCheck {
       RangeDescriptor group, Set<Long> withoutMajority) {
     List<Long> lacking = reports.votersLackingRecords(group);
     boolean isRange = group.group() != Groups.DIRECTORY;
-    if (isSealed(group)) {
+    if (hasStopped(group, withoutMajority)) {
+      return () -> advice.waitForAMendedRelease(group);
+    } else if (isSealed(group)) {
       return () -> advice.waitForAMerge(group);
     } else if (withoutMajority.contains(group.group())) {
       return () -> advice.waitForAMajority(group, withoutMajority.contains(Groups.DIRECTORY));
@@ -142,6 +145,13 @@ public final class HealthCheck {
       return () -> advice.waitForALeader(group);
     }
     return null;
+  }
+
+  /** Too few running voters are told of first, since no release would do without them. */
+  private boolean hasStopped(RangeDescriptor group, Set<Long> withoutMajority) {
+    return !reports.stoppedVoters(group).isEmpty()
+        && 2 * reports.liveVoters(group) > group.voters().size()
+        && withoutMajority.contains(group.group());
   }
 
   /** By the word of its leader. */

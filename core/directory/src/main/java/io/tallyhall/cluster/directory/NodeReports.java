@@ -10,8 +10,11 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.Arrears;
 import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.ReplicaStop;
 import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,6 +50,7 @@ public final class NodeReports {
 
   private final Map<Long, List<Long>> behindByGroup = new TreeMap<>();
   private final Map<Long, Long> stalledLeaders = new TreeMap<>();
+  private final Map<Long, Map<Long, ReplicaStop>> stopsByGroup = new TreeMap<>();
   private final NodeRisks risks = new NodeRisks();
   private int merging;
 
@@ -84,6 +88,9 @@ public final class NodeReports {
     }
     Arrears arrears = report.arrears();
     arrears.stalled().forEach(group -> stalledLeaders.put(group, node));
+    for (ReplicaStop stop : arrears.stopped()) {
+      stopsByGroup.computeIfAbsent(stop.group(), _ -> new HashMap<>()).put(node, stop);
+    }
     for (Arrears.Voter voter : arrears.behind()) {
       for (long group : voter.groups()) {
         behindByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(voter.node());
@@ -175,6 +182,19 @@ public final class NodeReports {
   List<Long> votersLackingRecords(RangeDescriptor group) {
     List<Long> lacking = lackingRecordsByGroup.get(group.group());
     return lacking == null ? List.of() : group.voters().stream().filter(lacking::contains).toList();
+  }
+
+  /** The running voters whose replicas have stopped at an entry that threw. */
+  List<Long> stoppedVoters(RangeDescriptor group) {
+    Map<Long, ReplicaStop> stops = stopsByGroup.get(group.group());
+    return stops == null ? List.of() : group.voters().stream().filter(stops::containsKey).toList();
+  }
+
+  /** Of the stopped replica that has come furthest. There must be one. */
+  ReplicaStop lastStop(RangeDescriptor group) {
+    return Collections.max(
+        stopsByGroup.getOrDefault(group.group(), Map.of()).values(),
+        Comparator.comparingLong(ReplicaStop::index));
   }
 
   List<StuckOn> stuckAmong(RangeDescriptor group, List<Long> nodes) {

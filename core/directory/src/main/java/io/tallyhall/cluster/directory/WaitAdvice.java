@@ -45,8 +45,27 @@ public final class WaitAdvice {
   /** For a group that decides meanwhile. */
   Optional<AdminReply.Wait> waitOfARecoveringVoter(RangeDescriptor group, List<StuckOn> stuck) {
     return waitForAChoice(group, stuck)
+        .or(() -> waitOfAStoppedVoter(group))
         .or(() -> waitForRenewal(group, List.of(), awaitingMembers(group, stuck)))
         .or(() -> waitForSilentNode(group, awaitingMembers(group, stuck)));
+  }
+
+  AdminReply.Wait waitForAMendedRelease(RangeDescriptor group) {
+    return waitAfterAStop(group, "a mended release");
+  }
+
+  private Optional<AdminReply.Wait> waitOfAStoppedVoter(RangeDescriptor group) {
+    return reports.stoppedVoters(group).isEmpty()
+        ? Optional.empty()
+        : Optional.of(waitAfterAStop(group, "a copy from another replica"));
+  }
+
+  private AdminReply.Wait waitAfterAStop(RangeDescriptor group, String remedy) {
+    List<String> nodes = reports.stoppedVoters(group).stream().map(reports::name).sorted().toList();
+    String text =
+        "%s, since it has stopped on %s: %s"
+            .formatted(remedy, String.join(", ", nodes), reports.lastStop(group).describe());
+    return new AdminReply.Wait(group.group(), text, nodes, null);
   }
 
   AdminReply.Wait waitForAMerge(RangeDescriptor group) {

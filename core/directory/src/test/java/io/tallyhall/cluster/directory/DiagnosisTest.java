@@ -14,6 +14,7 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.Arrears;
 import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.ReplicaStop;
 import io.tallyhall.replication.ReplicaView;
 import java.util.HashSet;
 import java.util.List;
@@ -329,6 +330,39 @@ class DiagnosisTest {
         .doesNotContain("vouch");
   }
 
+  @Test
+  void aRangeThatHasStoppedEverywhereNamesTheWorkspaceAndTheCause() {
+    List.of(2L, 3L, 4L).forEach(this::stopped);
+
+    Health health = health(List.of(2L, 3L, 4L), List.of());
+
+    assertThat(health.unavailableRanges()).isOne();
+    assertThat(health.unavailable().getFirst().waitsFor())
+        .isEqualTo(
+            "a mended release, since it has stopped on n2, n3, n4: entry 9, of the workspace 100%s, failed with AssertionError: holding 1 of 0");
+  }
+
+  @Test
+  void aReplicaThatAloneHasStoppedLeavesItsRangeShort() {
+    stopped(2);
+    up(3, List.of(), List.of());
+    up(4, List.of(), List.of());
+
+    Health health = health(List.of(2L, 3L, 4L), List.of());
+
+    assertThat(health.unavailableRanges()).isZero();
+    assertThat(health.underReplicated()).isOne();
+    assertThat(health.recovering().getFirst().waitsFor())
+        .startsWith("a copy from another replica, since it has stopped on n2: entry 9");
+  }
+
+  private void stopped(long node) {
+    var stop = ReplicaStop.of(RANGE, 9, "100%s", new AssertionError("holding 1 of 0"));
+    var arrears = new Arrears(List.of(), List.of(), List.of(stop));
+    var stuck = new StuckReplica(RANGE, ReplicaView.Wait.LEADER, List.of(), false, null, List.of());
+    reports.up(node, report(node, List.of(stuck), List.of(), arrears));
+  }
+
   private void leading(long node, int ranges, Arrears arrears) {
     var load = new Load(0, 0, 0, 0, ranges, ranges, true, 1, false, null, 0, 0, false);
     reports.up(
@@ -412,6 +446,11 @@ class DiagnosisTest {
   }
 
   private static Report report(long node, List<StuckReplica> stuck, List<Long> lackingRecords) {
+    return report(node, stuck, lackingRecords, NO_ARREARS);
+  }
+
+  private static Report report(
+      long node, List<StuckReplica> stuck, List<Long> lackingRecords, Arrears arrears) {
     return new Report(
         member(node),
         Load.NONE,
@@ -422,7 +461,7 @@ class DiagnosisTest {
         true,
         null,
         lackingRecords,
-        NO_ARREARS,
+        arrears,
         false,
         List.of(),
         false,

@@ -71,8 +71,12 @@ public sealed interface BackupReply {
   /** {@code voters} are names. */
   record LedRange(long range, Bounds bounds, List<String> voters) {}
 
-  /** The range's entries up to {@code index} hold all that it acknowledged before the call. */
-  record Barrier(long range, long index) implements BackupReply {}
+  /**
+   * The range's entries up to {@code index} hold all that it acknowledged before the call.
+   *
+   * @param lacks null, unless a stopped range keeps that from being sure; then it says so in words
+   */
+  record Barrier(long range, long index, @Nullable String lacks) implements BackupReply {}
 
   /**
    * The image's bounds, and the time of its last entry.

@@ -22,6 +22,9 @@ public sealed interface BackupRequest {
   /** For the leader of that position; answered by {@link BackupReply.Barrier}. */
   record Barrier(Position position) implements BackupRequest {}
 
+  /** The same for a holder whose home has stopped, so that its claims may never get verdicts. */
+  record BarrierWithoutHome(Position position) implements BackupRequest {}
+
   /**
    * For the leader of that position, which then merges nothing for a minute; answered by {@link
    * BackupReply.Done}.

@@ -28,10 +28,12 @@ import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.ReplicaProgress;
+import io.tallyhall.replication.ReplicaStop;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.records.RecordStore;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -83,6 +85,8 @@ public final class BackupService {
     switch (request) {
       case BackupRequest.Inventory _ -> reply.accept(inventory());
       case BackupRequest.Barrier barrier -> barrier(barrier.position(), reply);
+      case BackupRequest.BarrierWithoutHome barrier ->
+          barrierWithoutHome(barrier.position(), reply);
       case BackupRequest.Hold hold -> reply.accept(holdMerges(hold.position()));
       case BackupRequest.Open open -> open(open, reply);
       case BackupRequest.Read read ->
@@ -116,7 +120,7 @@ public final class BackupService {
             new BackupReply.ReplicaInfo(
                 view.group(),
                 bounds,
-                view.serving(),
+                view.serving() || host.stopOfLeader(view.group()) != null,
                 log.lastTerm(),
                 log.lastIndex(),
                 view.damaged(),
@@ -151,7 +155,8 @@ public final class BackupService {
   private void barrier(Position position, Consumer<BackupReply> reply) {
     LeaderTerm leader = ranges.termAt(position);
     if (leader == null) {
-      reply.accept(notLeader());
+      ReplicaStop stop = stopOfLeaderAt(position);
+      reply.accept(stop == null ? notLeader() : lastGoodState(stop));
     } else if (ranges.hasInheritedClaims(position)) {
       reply.accept(busy("the range waits for its workspace's home range"));
     } else if (leader.ledger().claims().anyPending()) {
@@ -173,8 +178,40 @@ public final class BackupService {
     }
   }
 
+  private void barrierWithoutHome(Position position, Consumer<BackupReply> reply) {
+    LeaderTerm leader = ranges.termAt(position);
+    if (leader == null) {
+      reply.accept(notLeader());
+      return;
+    }
+    String lacks =
+        "range %d waits for its workspace's stopped home, so the backup lacks the outcome of its last calls"
+            .formatted(leader.range());
+    long index = host.progress(leader.range()).applied();
+    log(leader, null, _ -> new BackupReply.Barrier(leader.range(), index, lacks), reply);
+  }
+
+  private @Nullable ReplicaStop stopOfLeaderAt(Position position) {
+    for (ReplicaStop stop : host.stops()) {
+      if (host.stopOfLeader(stop.group()) != null
+          && host.machine(stop.group()) instanceof RangeMachine machine
+          && machine.ledger().bounds().contains(position)) {
+        return stop;
+      }
+    }
+    return null;
+  }
+
+  private BackupReply lastGoodState(ReplicaStop stop) {
+    Ledger ledger = ((RangeMachine) requireNonNull(host.machine(stop.group()))).ledger();
+    String lacks =
+        "range %d has stopped, since %s. The backup has it as of %s, and lacks that entry and all later ones"
+            .formatted(stop.group(), stop.describe(), Instant.ofEpochMilli(ledger.timeMs()));
+    return new BackupReply.Barrier(stop.group(), stop.index() - 1, lacks);
+  }
+
   private BackupReply holdMerges(Position position) {
-    if (ranges.termAt(position) == null) {
+    if (ranges.termAt(position) == null && stopOfLeaderAt(position) == null) {
       return notLeader();
     }
     host.merges().putOff(HOLD_MERGES_MS);
@@ -182,7 +219,7 @@ public final class BackupService {
   }
 
   private BackupReply applied(LeaderTerm leader) {
-    return new BackupReply.Barrier(leader.range(), host.progress(leader.range()).applied());
+    return new BackupReply.Barrier(leader.range(), host.progress(leader.range()).applied(), null);
   }
 
   private void open(BackupRequest.Open request, Consumer<BackupReply> reply) {
@@ -213,7 +250,7 @@ public final class BackupService {
       exports.put(request.export(), export);
       closeOnceIdle(request.export(), export);
       List<byte[]> tail = request.salvage() ? log.unapplied() : List.of();
-      export.open(ledger, tail, ranges.machines().version1(), environment.workers(), reply);
+      export.open(ledger, tail, ranges.machines().version1(), environment, reply);
     }
   }
 

@@ -9,6 +9,7 @@ import io.tallyhall.ledger.CommandRows;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.ledger.Version1;
+import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.range.leader.StepBatch;
 import io.tallyhall.storage.KeyRecords;
@@ -33,8 +34,12 @@ final class ReplicaExport {
   /** A page passes between several threads, which takes longer than one step does. */
   private static final int SCAN_STEPS_A_PAGE = 8;
 
-  /** {@code records} are those of the entries that were applied only to this image. */
-  private record Encoded(long timeMs, Queue<byte[]> image, Queue<byte[]> records) {}
+  /**
+   * @param records those of the entries that were applied only to this image
+   * @param fault what the first entry that was left out has thrown
+   */
+  private record Encoded(
+      long timeMs, Queue<byte[]> image, Queue<byte[]> records, @Nullable Throwable fault) {}
 
   private final BackupRequest.Open request;
   private final Bounds bounds;
@@ -74,21 +79,26 @@ final class ReplicaExport {
       Ledger ledger,
       List<byte[]> tail,
       Version1 version1,
-      Workers workers,
+      Environment environment,
       Consumer<BackupReply> reply) {
     waiting = reply;
     LedgerImage image = ledger.freeze();
     long nextSinceMs = ledger.nextRecordsFromMs();
-    workers.submit(
-        Workers.Lane.FLUSH,
-        () -> encode(image, tail, version1),
-        done -> {
-          encoded = done;
-          reply(
-              new BackupReply.Opened(
-                  bounds, done.timeMs(), nextSinceMs, !request.salvage(), lostKeys, mergedAt));
-        },
-        this::failed);
+    environment
+        .workers()
+        .submit(
+            Workers.Lane.FLUSH,
+            () -> encode(image, tail, version1),
+            done -> {
+              if (done.fault() != null) {
+                environment.faults().contain("A salvage leaves out the end of a log", done.fault());
+              }
+              encoded = done;
+              reply(
+                  new BackupReply.Opened(
+                      bounds, done.timeMs(), nextSinceMs, !request.salvage(), lostKeys, mergedAt));
+            },
+            this::failed);
   }
 
   void read(long page, Consumer<BackupReply> reply) {
@@ -127,10 +137,15 @@ final class ReplicaExport {
 
   private Encoded encode(LedgerImage image, List<byte[]> tail, Version1 version1) {
     Queue<byte[]> pieces = new ArrayDeque<>();
-    Queue<byte[]> records = new ArrayDeque<>();
     image.encode(pieces::add);
+    return apply(pieces, tail, version1, null);
+  }
+
+  private Encoded apply(
+      Queue<byte[]> pieces, List<byte[]> tail, Version1 version1, @Nullable Throwable fault) {
+    Queue<byte[]> records = new ArrayDeque<>();
     if (tail.isEmpty()) {
-      return new Encoded(timeMs, pieces, records);
+      return new Encoded(timeMs, pieces, records, fault);
     }
     Ledger.RecordSink sink =
         (position, endedAtMs, payload, length) -> {
@@ -142,10 +157,16 @@ final class ReplicaExport {
         };
     Ledger copy = LedgerImage.restore(bounds, sink, version1, pieces.iterator());
     CommandRows rows = new CommandRows();
-    tail.forEach(entry -> StepBatch.applyEncoded(entry, copy, rows, version1));
+    for (int i = 0; i < tail.size(); i++) {
+      try {
+        StepBatch.applyEncoded(tail.get(i), copy, rows, version1);
+      } catch (RuntimeException | AssertionError | StackOverflowError e) {
+        return apply(pieces, tail.subList(0, i), version1, e);
+      }
+    }
     pieces.clear();
     copy.freeze().encode(pieces::add);
-    return new Encoded(copy.timeMs(), pieces, records);
+    return new Encoded(copy.timeMs(), pieces, records, fault);
   }
 
   private void readNext(Encoded rest, Runnable sendStored) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.storage.KeyRecords;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,11 @@ public final class OpenCalls {
       if (answer == null) {
         caller.stepAside();
       }
+    }
+
+    @Override
+    public KeyRecords.@Nullable Stored knownRecord() {
+      return caller.knownRecord();
     }
 
     @Override

@@ -73,7 +73,7 @@ public final class TermGuard {
   }
 
   /** Tells a step something, as work for its call if it has one. */
-  public void tell(LogStep step, Runnable telling) {
+  void tell(LogStep step, Runnable telling) {
     run(step instanceof AttemptStep ofCall ? ofCall.attempt : null, telling);
   }
 

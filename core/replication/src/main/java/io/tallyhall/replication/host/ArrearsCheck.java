@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Collects the {@link Arrears} of the groups that a node leads. */
@@ -25,6 +26,7 @@ final class ArrearsCheck {
     }
     return new Arrears(
         behind.entrySet().stream().map(e -> new Arrears.Voter(e.getKey(), e.getValue())).toList(),
-        stalled);
+        stalled,
+        replicas.stream().map(LocalReplica::stop).filter(Objects::nonNull).toList());
   }
 }

@@ -61,6 +61,12 @@ public final class ReplicaWatch {
             label.string(),
             (int) label.varint());
       }
+
+      @Override
+      public StateMachine.Factory aside() {
+        world.reached("last good state read");
+        return watch(host, ranges.aside());
+      }
     };
   }
 
@@ -76,6 +82,11 @@ public final class ReplicaWatch {
 
   void noteTime(long timeMs) {
     used |= timeMs != 0;
+  }
+
+  /** Whether no replica has taken that step. */
+  boolean isNew(String lineage, int step) {
+    return step == lineage(lineage).digests.size();
   }
 
   /** Returns whether this replica is the first to take the step. */

@@ -40,7 +40,8 @@ final class WatchedRange implements StateMachine {
 
   @Override
   public void apply(byte[] command, @Nullable Object proposal) {
-    range.apply(command, proposal);
+    int[] commands = {0};
+    range.apply(command, proposal, () -> meetAnyBug(commands[0]++));
     watch.noteTime(range.ledger().timeMs());
     if (proposal != null && range.hasPendingClaims()) {
       host.reached(FaultPoint.PENDING_CLAIM);
@@ -62,6 +63,7 @@ final class WatchedRange implements StateMachine {
       String name = lineage + "/" + steps + "." + children.size();
       children.add(new WatchedRange(watch, host, child, name, 0));
     }
+    meetAnyBug(0);
     children.forEach(child -> child.step(0));
     step(bounds.hashCode());
     watch.checkConservation();
@@ -78,6 +80,7 @@ final class WatchedRange implements StateMachine {
   public void absorb(Bounds right, Iterator<byte[]> image) {
     ByteReader label = new ByteReader(image.next());
     range.absorb(right, image);
+    meetAnyBug(0);
     if (step(right.hashCode())) {
       watch.absorbed(host, label.string(), (int) label.varint());
       watch.checkConservation();
@@ -137,6 +140,10 @@ final class WatchedRange implements StateMachine {
   @Override
   public void follow() {
     range.follow();
+  }
+
+  private void meetAnyBug(int command) {
+    host.release().commandApplied(host, lineage, steps, command, watch.isNew(lineage, steps));
   }
 
   private boolean step(int inputDigest) {

@@ -62,6 +62,7 @@ public final class RangeMessages {
 
   public RangeMessenger around(Machine sender, RangeMessenger messenger) {
     return (to, message) -> {
+      sender.release().leaderCalled();
       Kind kind = kindOf(message);
       lastClaimant = kind == Kind.CLAIMS ? sender : lastClaimant;
       if (losses.stream().anyMatch(kinds -> kinds.contains(kind))) {

@@ -19,6 +19,7 @@ import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.platform.fake.FlatLaneFolders;
 import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -124,6 +125,7 @@ public final class SimulatedProcess implements Clock {
                   new Threads())
               .withZones(machine.zones())
               .withAlerts((alert, taken) -> post(alert, taken, cluster.alerts))
+              .withFaults(machine.release())
               .withBootNotes(machine.bootNotes());
       seats.add(new Lanes.Seat(environment, cluster.tuningOf(machine, lane), Runnable::run));
     }
@@ -190,7 +192,14 @@ public final class SimulatedProcess implements Clock {
         new RangeAttempt(request, request.position(), deadline) {
           @Override
           public void stepAside() {
+            machine.release().leaderCalled();
             admission.stepAside(place);
+          }
+
+          @Override
+          public KeyRecords.@Nullable Stored knownRecord() {
+            machine.release().leaderCalled();
+            return null;
           }
 
           @Override

@@ -10,23 +10,23 @@ import java.util.Objects;
 import java.util.Queue;
 
 /**
- * Keeps the records of the entry that is being applied out of the node's store until it has ended,
- * since the store can take nothing back.
+ * Keeps back the records and messages of the entry that is being applied until it has ended, since
+ * neither the node's store nor another range can take anything back.
  */
-final class EntryRecords implements Ledger.RecordSink {
+final class EntryEffects implements Ledger.RecordSink {
   private static final int FIRST_CAPACITY = 64;
 
   private final Ledger.RecordSink store;
   private final ByteWriter payloads = new ByteWriter();
   private final byte[] payload = new byte[KeyRecords.MAX_PAYLOAD_BYTES];
-  private final Queue<Runnable> waitingReads = new ArrayDeque<>();
+  private final Queue<Runnable> waiting = new ArrayDeque<>();
   private Position[] positions = new Position[FIRST_CAPACITY];
   private long[] endsMs = new long[FIRST_CAPACITY];
   private int[] lengths = new int[FIRST_CAPACITY];
   private int count;
   private boolean inEntry;
 
-  EntryRecords(Ledger.RecordSink store) {
+  EntryEffects(Ledger.RecordSink store) {
     this.store = store;
   }
 
@@ -63,7 +63,15 @@ final class EntryRecords implements Ledger.RecordSink {
     if (areStored()) {
       read.run();
     } else {
-      waitingReads.add(read);
+      waiting.add(read);
+    }
+  }
+
+  void afterEntry(Runnable action) {
+    if (inEntry) {
+      waiting.add(action);
+    } else {
+      action.run();
     }
   }
 
@@ -75,15 +83,15 @@ final class EntryRecords implements Ledger.RecordSink {
       from += lengths[i];
     }
     forgetRecords();
-    while (!waitingReads.isEmpty()) {
-      waitingReads.remove().run();
+    while (!waiting.isEmpty()) {
+      waiting.remove().run();
     }
   }
 
   /** The entry has thrown. */
   void dropEntry() {
     forgetRecords();
-    waitingReads.clear();
+    waiting.clear();
   }
 
   private void forgetRecords() {
