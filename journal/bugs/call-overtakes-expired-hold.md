@@ -1,5 +1,7 @@
 # A call overtook holds that had expired before it
 
+Release 0.8.0 [keeps no room for overruns](../no-room-for-overruns.md) in a split workspace, which replaced what follows and its tests.
+
 **Found by** the comparison with the [sequential reference](../reference.md). A stream reported 580 on a hold of 80, and expired in an outage. A charge that came before the sweeper took the room, so the stream's work became overage. A take-back could take its grant likewise.
 
 **Cause.** Only denials waited for overdue holds. That supposes that an expiry can only free room, but a hold that has reported more than it holds takes room.

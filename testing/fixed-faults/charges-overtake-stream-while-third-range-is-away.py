@@ -1,4 +1,4 @@
-"""A charge does not take the room of a stream that expired before it, if the stream's range and home are in touch (P8, D14).
+"""Charges may go ahead of a stream that overran and expired, and all work is billed once (docs/streams.md).
 
 Three workspaces of 4 ranges have 10,000 each. The last range loses its majority. A stream in the second range, which
 holds 1, then reports 8,000, and 12 s later expires while the other three nodes are frozen for 3 s. Charges follow.
@@ -17,6 +17,7 @@ from operator_kit import found, must, process
 
 found([0, 1, 2, 3, 4], "--lanes=1")
 customers = [Customer(f"acme{i}", 1) for i in range(3)]
+CHARGES = [[f"c{turn}-{i}" for i in range(40)] for turn in range(2)]
 
 
 def send(number, *nodes):
@@ -63,8 +64,14 @@ def report():
 
 def charges(it):
     sleep_until(it.expiry + 0.3)
-    for turn in range(2):
-        batch("charge", it.name, [f"c{turn}-{i}" for i in range(40)], amounts={"t": 200}, seconds=0)
+    for keys in CHARGES:
+        batch("charge", it.name, keys, amounts={"t": 200}, seconds=0)
+
+
+def all_work(it):
+    """A finish-only resend says whether each charge was made."""
+    answers = batch("charge", it.name, [*CHARGES[0], *CHARGES[1]], amounts={"t": 200}, finish_only=True)
+    return 20 + 8000 + 200 * sum(answer["status"] == "allowed" for answer in answers)
 
 
 at_once(place, customers, 3)
@@ -86,5 +93,7 @@ if os.environ.get("FREEZE") != "0":
 at_once(charges, customers, 3)
 send(signal.SIGCONT, 3, 4)
 time.sleep(4)
+work = [all_work(it) for it in customers]
 rows = [(row["used"], row.get("overage", 0)) for row in map(Customer.row, customers)]
-verdict(f"used and overage: {rows}", any(overage for _, overage in rows))
+expected = [(min(each, 10_000), max(0, each - 10_000)) for each in work]
+verdict(f"used and overage: {rows}, for work of {work}", rows != expected)

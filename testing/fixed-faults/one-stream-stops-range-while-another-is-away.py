@@ -1,4 +1,4 @@
-"""While a range is away, the others decide whatever does not need the room of an overrun (F2, docs/credits.md).
+"""While a range is away, the others decide whatever fits, beside any overrun (docs/streams.md).
 
 A workspace of 2 ranges has 10^12 of t with a top-up, and 10^12 of another meter u. One stream of home holds 10, has
 reported 11, and expires while the other range has lost its majority. With CONTROL=1 it has reported 10.

@@ -361,7 +361,9 @@ public sealed interface Command {
   /** Home learns from a census that the holders' overage comes to at least {@code overage}. */
   record Owe(Position home, String workspace, Units overage) implements OfEscrow {}
 
-  /** Home learns from a census what the holds have overrun. From cluster format 7. */
+  /**
+   * Sets what {@link Format7Overruns} keeps room for. This release only logs that there is none.
+   */
   record Expect(Position home, String workspace, Overruns overruns) implements OfEscrow {}
 
   /** The debit of a transfer: up to {@code units}, as far as they are free. */

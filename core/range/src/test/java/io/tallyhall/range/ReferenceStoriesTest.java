@@ -3,7 +3,6 @@ package io.tallyhall.range;
 import static io.tallyhall.range.AgainstReferenceTest.assertAgrees;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shrunk stories in which the ledger has differed from the reference. */
 class ReferenceStoriesTest {
@@ -190,21 +189,6 @@ class ReferenceStoriesTest {
   }
 
   @Test
-  void aRecordRightAfterAnOutageWaitsForAnotherRangesHold() {
-    assertAgrees(
-        """
-        change to plan [tokens 490/1h]
-        SPLIT
-        reserve k1 80 until 00:30
-        report k1 580
-        wait until 00:40, DOWN
-        EARLY
-        record k2 50
-        record k3 50
-        """);
-  }
-
-  @Test
   void aTakeBackRightAfterAnOutageWaitsForExpiredHolds() {
     assertAgrees(
         """
@@ -293,25 +277,6 @@ class ReferenceStoriesTest {
         wait until 01:10, HOME_AWAY
         EARLY
         override users for ann with 0
-        """);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void softWorkWaitsForAnotherRangesUnusedHold() {
-    assertAgrees(
-        """
-        change to plan [users 1300/1h each]
-        replace tokens 900 for life soft
-        reserve k2 200 by bob until 02:10
-        grant g4 100
-        grant g5 600 expires 02:00
-        reserve k14 800 by ann until 03:00
-        SPLIT
-        PAUSE
-        wait until 02:10, HOME_AWAY
-        EARLY
-        charge k17 400 by ann
         """);
   }
 
@@ -492,22 +457,6 @@ class ReferenceStoriesTest {
   }
 
   @Test
-  void aCutRightAfterAnOutageWaitsForExpiredHolds() {
-    assertAgrees(
-        """
-        change to plan [tokens 1080 for life]
-        SPLIT
-        reserve k3 0 until 00:40
-        report k3 110
-        put tokens 560 for life
-        reserve k7 440 until 01:10
-        wait until 00:40, HOME_AWAY
-        EARLY
-        put tokens 0 for life
-        """);
-  }
-
-  @Test
   void aSplitLosesNoRoomOfASubjectsRefund() {
     assertAgrees(
         """
@@ -570,22 +519,6 @@ class ReferenceStoriesTest {
         wait until 02:00, LAST_RANGE_AWAY
         EARLY
         take back g1
-        """);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aHoldBesideCreditThatIsDueLiesInTheNextSpan() {
-    assertAgrees(
-        """
-        change to plan [tokens 790 for life]
-        SPLIT
-        grant g2 270 expires 00:20
-        wait until 00:20, HOME_AWAY
-        EARLY
-        reserve k9 250 until 00:40
-        record k10 580
-        grant g5 340 expires 01:40
         """);
   }
 

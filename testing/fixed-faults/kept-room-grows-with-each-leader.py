@@ -1,4 +1,4 @@
-"""While a range is away, the others decide whatever does not need the room of an overrun (F2, docs/credits.md).
+"""While a range is away, the others decide whatever fits, beside any overrun (docs/streams.md).
 
 Three workspaces of 4 ranges have 10,000 each, and one open stream in home that holds 1 and has reported 3,000. The last
 range loses its majority, and home's leader moves twice. Then charges of 200 use up what they can get.

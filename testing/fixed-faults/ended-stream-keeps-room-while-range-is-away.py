@@ -1,4 +1,4 @@
-"""While a range is away, a stream that has ended keeps no room back from the other ranges (docs/credits.md).
+"""While a range is away, a stream that has ended keeps no room back from the other ranges (docs/streams.md).
 
 Two workspaces of 4 ranges have 10,000 each. The last range loses its majority. A stream in the second range, which
 holds 1, then reports 8,500 and is released, so that nothing is held or billed. Charges of 50 follow.
