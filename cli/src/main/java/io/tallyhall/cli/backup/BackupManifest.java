@@ -41,7 +41,7 @@ record BackupManifest(
     @Nullable List<String> zoneRules,
     @Nullable TokensAge tokensAge,
     @Nullable Webhook webhook) {
-  static final int FORMAT = 6;
+  static final int FORMAT = 7;
 
   /**
    * @param settingsVersion of the shared settings that had the tokens

@@ -8,6 +8,7 @@ import io.tallyhall.cli.billing.LimitRow;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.backup.ImageMerger;
 import io.tallyhall.ledger.backup.LoggedChange;
+import io.tallyhall.ledger.backup.MergeReport;
 import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupService;
@@ -163,6 +164,7 @@ public final class Restore {
    * @param overage the periods in which the work passes a limit
    * @param skippedFiles the damaged files of keys
    * @param undetermined the periods whose bills are guesses
+   * @param leftOut the lines and the parts of workspaces that could not be restored
    * @param revokedTokens the backup's tokens that the log revokes, and that are left out
    * @param generations all the backups in the folder, oldest first
    * @param displacedTokens the backup's tokens whose names the new cluster had given to others
@@ -180,6 +182,7 @@ public final class Restore {
       List<String> skippedFiles,
       List<UnsureUsage> unsureUsage,
       List<Undetermined> undetermined,
+      List<MergeReport.LeftOut> leftOut,
       List<String> revokedTokens,
       List<Generation> generations,
       List<String> displacedTokens,
@@ -255,7 +258,7 @@ public final class Restore {
     return run(cluster, disk, Options.ONLY_THE_BACKUP, out);
   }
 
-  /** Throws {@link IllegalArgumentException}, having changed nothing, if a line is wrong. */
+  /** Throws {@link IllegalArgumentException}, having changed nothing, if it may not guess. */
   public static Result run(ClusterAccess cluster, Disk disk, Options options, Consumer<String> out)
       throws IOException {
     return run(cluster, List.of(disk), Share.WHOLE, options, out);
@@ -291,8 +294,13 @@ public final class Restore {
     boolean finishedBefore = !loads && target.isOpen();
     if (loads) {
       KeyBytes sizes = layOut(target, new RestoreLayout(cluster, map, progress));
-      ImageMerger merger = new ImageMerger(plan.input());
+      ImageMerger merger = new ImageMerger(plan.input(), plan.fallbacks());
       backup.merge(merger, "loaded", target::loadMerged);
+      if (!merger.report().failures().isEmpty()) {
+        throw new IOException(
+            "these workspaces passed the check and then failed, so run the restore again: "
+                + merger.report().failures());
+      }
       for (LostKeys keys : merger.lostKeys()) {
         target.load(keys);
       }
@@ -356,15 +364,17 @@ public final class Restore {
     List<Undetermined> open = undetermined();
     if (!open.isEmpty() && !options.guesses()) {
       throw new IllegalArgumentException(
-          open.stream()
+          Stream.concat(
+                  plan.report().leftOut().stream()
+                      .map(it -> "%s, %s: %s".formatted(it.workspace(), it.what(), it.reason())),
+                  open.stream().map(Undetermined::describe))
               .limit(DOUBTS_SHOWN)
-              .map(Undetermined::describe)
               .collect(
                   Collectors.joining(
                       "\n  ",
                       "nothing was changed; the logs do not determine these periods (%d; --check lists all):\n  "
                           .formatted(open.size()),
-                      "\nAdd what they lack, or give --accept-guesses")));
+                      "\nAdd what they lack if you can. To restore all else exactly, give --accept-guesses")));
     }
   }
 
@@ -437,6 +447,7 @@ public final class Restore {
         backup.damagedKeyFiles().stream().map(RecordsFile::file).toList(),
         plan.report().unsure().stream().map(UnsureUsage::of).toList(),
         undetermined(),
+        plan.report().leftOut(),
         List.copyOf(revoked),
         backup.generations().stream().map(Generations.Generation::describe).toList(),
         displacedTokens,

@@ -11,17 +11,18 @@ import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.billing.BadRows;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.ChangeLine;
+import io.tallyhall.ledger.backup.Fallback;
 import io.tallyhall.ledger.backup.ImageMerger;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.MergeInput;
 import io.tallyhall.ledger.backup.MergeReport;
-import io.tallyhall.ledger.backup.RoughLogs;
 import io.tallyhall.ledger.backup.WorkLog;
 import io.tallyhall.range.periods.NodeCalendar;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,13 +32,14 @@ import java.util.concurrent.ConcurrentHashMap;
  * same items, and loading an item again changes nothing, so no line can be billed twice.
  *
  * @param id differs for other work, which the ranges then refuse to mix with this
+ * @param fallbacks for the workspaces that cannot be restored whole
  */
-record RestorePlan(long id, MergeInput input, MergeReport report) {
-  /** Throws {@link IllegalArgumentException} if a line cannot be billed. */
+record RestorePlan(long id, MergeInput input, MergeReport report, Map<String, Fallback> fallbacks) {
+
   static RestorePlan of(ClusterAccess cluster, BackupReader backup, Restore.Options options)
       throws IOException {
     WorkLog work = new WorkLog(options.work(), RecordKey::of);
-    requireNone(work.problems());
+
     options.changes().forEach(work::want);
     List<RestoreItem.OfRecord> records =
         work.isEmpty() ? List.of() : recordsFor(cluster, backup, work);
@@ -45,11 +47,10 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
     BackupManifest manifest = backup.manifest();
     List<LoggedChange> changes = new ArrayList<>(options.changes());
     options.limits().forEach(row -> changes.add(ChangeLine.undated(row.place(), row.toPut(null))));
-    var logs = new RoughLogs(options.work(), changes, options.slacksMs(), options.clockErrorMs());
     MergeInput input =
         new MergeInput(
             work,
-            logs.changes(),
+            changes,
             backup.lostKeys(),
             manifest.forgottenThroughMs(),
             options.dates().mapToLong(Map.Entry::getValue).reduce(manifest.newestMs(), Math::max),
@@ -58,16 +59,19 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
             requireNonNullElse(manifest.zoneRules(), List.<String>of()).stream()
                 .filter(edition -> !edition.equals(options.zones().edition()))
                 .toList(),
-            options.nowMs());
+            options.nowMs(),
+            options.slacksMs());
     // Merging adds lines to the log, but only for the workspaces of this command's part.
     long id = idOf(backup, input);
-    ImageMerger trial = new ImageMerger(input);
-    backup.merge(trial, "checked", _ -> {});
-    requireNone(trial.report().problems());
-    if (!logs.areExact()) {
-      new RoughTimeCheck(backup, input, records, logs).nameDoubts(options.work(), trial.report());
+    Map<String, Fallback> fallbacks = new HashMap<>();
+    while (true) {
+      ImageMerger trial = new ImageMerger(input, fallbacks);
+      backup.merge(trial, "checked", _ -> {});
+      if (trial.report().failures().isEmpty()) {
+        return new RestorePlan(id, input, trial.report(), fallbacks);
+      }
+      fallbacks.putAll(trial.report().failures());
     }
-    return new RestorePlan(id, input, trial.report());
   }
 
   /**

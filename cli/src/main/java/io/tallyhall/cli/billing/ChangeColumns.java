@@ -18,8 +18,7 @@ final class ChangeColumns implements CsvColumns {
                   "amount",
                   "period_start",
                   "period_end",
-                  "period_limit",
-                  "period_used",
+                  "status",
                   "sent_at",
                   "subject",
                   "member",
@@ -32,12 +31,12 @@ final class ChangeColumns implements CsvColumns {
                   "itemise",
                   "suspended",
                   "from",
-                  "purge",
-                  "usage"))
+                  "purge"))
           .toList();
 
-  /** The rest of a call and its answer, which may so be logged as they are. */
-  private static final Set<String> IGNORED = Set.of("status", "change_id", "replayed");
+  /** The rest of a call, its answer and the usage after it, which may so be logged as they are. */
+  private static final Set<String> IGNORED =
+      Set.of("change_id", "replayed", "period_limit", "period_used", "usage");
 
   private final LimitColumns limits = new LimitColumns();
 
@@ -62,7 +61,7 @@ final class ChangeColumns implements CsvColumns {
   }
 
   @Override
-  public @Nullable String objectionTo(String name) {
+  public @Nullable String objectionTo(String name, List<String> header) {
     return FIELDS.contains(name) ? null : "is not one of " + String.join(", ", FIELDS);
   }
 
@@ -73,7 +72,7 @@ final class ChangeColumns implements CsvColumns {
 
   @Override
   public boolean isAmount(String name, List<String> header) {
-    return List.of("limit", "period_limit", "period_used", "amount").contains(name);
+    return List.of("limit", "amount").contains(name);
   }
 
   @Override

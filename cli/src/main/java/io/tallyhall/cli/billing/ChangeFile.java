@@ -48,6 +48,12 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone, Map<String, Lo
 
   private LoggedChange lineOf(LogFile log, String place, Map<String, String> fields) {
     String op = given(fields, "op").toLowerCase(Locale.ROOT);
+    if (has(fields, "status") && !given(fields, "status").matches("ok|granted|taken_back")) {
+      throw LimitRow.bad(
+          "status",
+          given(fields, "status"),
+          "is that of a call which changed nothing; remove the line");
+    }
     if (PlanFields.OPS.contains(op)) {
       return ofPlans(op, log, place, fields);
     } else if (op.equals("format")) {
@@ -100,9 +106,7 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone, Map<String, Lo
         op.equals("grant") ? 0 : requireNonNullElse(whole(fields, "version"), 0L),
         has(fields, "period_start")
             ? log.timeMs("period_start", given(fields, "period_start"))
-            : null,
-        whole(fields, "period_limit"),
-        whole(fields, "period_used"));
+            : null);
   }
 
   private LoggedChange ofPlans(String op, LogFile log, String place, Map<String, String> fields) {
@@ -133,8 +137,7 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone, Map<String, Lo
         sentAtMs,
         timeMs,
         version,
-        planVersion,
-        PlanFields.usage(fields, log));
+        planVersion);
   }
 
   private static @Nullable Long expiry(LogFile log, Map<String, String> fields) {

@@ -81,7 +81,7 @@ final class LogJson {
         item.propertyStream().map(Map.Entry::getKey).map(columns::canonical).toList();
     for (Map.Entry<String, JsonNode> field : item.properties()) {
       String name = columns.canonical(field.getKey());
-      String objection = columns.isRead(name, names) ? columns.objectionTo(name) : null;
+      String objection = columns.isRead(name, names) ? columns.objectionTo(name, names) : null;
       if (objection != null) {
         throw LimitRow.bad("field", name, objection);
       } else if (name.equals("amounts")) {

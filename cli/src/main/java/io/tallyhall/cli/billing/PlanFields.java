@@ -2,7 +2,6 @@ package io.tallyhall.cli.billing;
 
 import static io.tallyhall.cli.billing.LogFile.given;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,7 +14,6 @@ import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
-import io.tallyhall.ledger.backup.WorkspaceLine;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
@@ -32,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlanFields {
   /** Those whose values are JSON. */
-  static final Set<String> NESTED = Set.of("limits", "usage");
+  static final Set<String> NESTED = Set.of("limits");
 
   static final Set<String> FLAGS = Set.of("default", "itemise", "suspended", "purge");
   static final Set<String> OPS =
@@ -93,20 +91,6 @@ public final class PlanFields {
             flag(fields, "itemise"),
             flag(fields, "suspended"));
     return new WorkspaceChange.Put(edit, from == null ? null : log.timeMs("from", from));
-  }
-
-  static List<WorkspaceLine.Row> usage(Map<String, String> fields, LogFile log) {
-    return json("usage", requireNonNullElse(optional(fields, "usage"), "[]"))
-        .valueStream()
-        .map(PlanFields::fieldsOf)
-        .map(
-            row ->
-                new WorkspaceLine.Row(
-                    given(row, "name"),
-                    log.timeMs("period_start", given(row, "period_start")),
-                    WrittenAmount.parse("limit", given(row, "limit"), ""),
-                    WrittenAmount.parse("used", row.getOrDefault("used", "0"), "")))
-        .toList();
   }
 
   private static JsonNode json(String field, String text) {

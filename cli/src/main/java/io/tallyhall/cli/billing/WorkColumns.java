@@ -6,8 +6,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of a line of work. Where some are plainly amounts, a caller's other fields are
- * ignored. Otherwise each other field is a meter, so that a misspelt one cannot go unbilled.
+ * The fields of a line of work. Where some are plainly amounts, an unknown field is refused, since
+ * it may change what the line means. Otherwise each other field is a meter.
  */
 final class WorkColumns implements CsvColumns {
   static final String PER_METER = "amounts.";
@@ -94,16 +94,26 @@ final class WorkColumns implements CsvColumns {
 
   @Override
   public boolean isRead(String name, List<String> header) {
-    return FIXED.contains(name)
-        || name.equals(ANSWERED)
-        || name.startsWith(PER_LABEL)
-        || isShortfall(name, header)
-        || meterOf(name, header) != null;
+    return !name.isEmpty() && (!LimitRow.NOTES.contains(name) || meterOf(name, header) != null);
   }
 
   @Override
-  public @Nullable String objectionTo(String name) {
-    return name.matches("time.?zone") ? "is not read; put the offset in each time" : null;
+  public @Nullable String objectionTo(String name, List<String> header) {
+    if (name.matches("time.?zone")) {
+      return "is not read; put the offset in each time";
+    }
+    boolean isKnown =
+        FIXED.contains(name)
+            || name.equals(ANSWERED)
+            || name.startsWith(PER_LABEL)
+            || isShortfall(name, header)
+            || meterOf(name, header) != null;
+    if (isKnown) {
+      return null;
+    }
+    return header.contains("type") && header.contains("id")
+        ? "belongs to a row of the feed, which is no log of work: its refunds and late reports would be taken for repeats"
+        : "is no field of a line of work, and could change what it means; remove it, or move it into notes";
   }
 
   @Override

@@ -212,7 +212,7 @@ public final class RestoreCommand extends RemoteCommand {
         answer.path("changes"), "limit changes and grants " + (check ? "to make" : "made"), out);
     if (!answer.path("overage").isEmpty()) {
       out.println(
-          "The work passes these limits. If the old cluster allowed it, a change is missing from --changes:");
+          "The work passes these hard limits. If the old cluster allowed it, a change is missing from --changes:");
       TextTable.print(out, answer.path("overage"), "workspace", "name", "period_start", "overage");
     }
     showCount(answer.path("lost_holds"), "open holds that are lost, and get too_old", out);
@@ -231,6 +231,10 @@ public final class RestoreCommand extends RemoteCommand {
           "period_start",
           "period_end",
           "missing");
+    }
+    if (!answer.path("left_out").isEmpty()) {
+      out.println("These cannot be restored, and are left out:");
+      TextTable.print(out, answer.path("left_out"), "workspace", "what", "reason");
     }
     if (!answer.path("revoked_tokens").isEmpty()) {
       out.println("tokens left out as revoked: " + TextTable.text(answer.path("revoked_tokens")));

@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** A cluster whose one workspace keeps the logs that a restore takes. */
 abstract class LoggedCluster {
@@ -38,7 +37,23 @@ abstract class LoggedCluster {
   LoggedCluster() throws IOException {}
 
   void assertRestoresExactly(List<Long> bill) throws IOException {
-    MemoryAccess copy = restore(billing(work).withChanges(changes));
+    assertBills(restore(billing(work).withChanges(changes)), bill);
+  }
+
+  void assertNamedAndGuessedRightly(List<Long> bill) throws IOException {
+    assertBills(restoreNamed(billing(work).withChanges(changes)), bill);
+  }
+
+  /** For logs that prove nothing, although their likeliest order is the true one. */
+  MemoryAccess restoreNamed(Restore.Options options) throws IOException {
+    MemoryAccess copy = rig.newCluster(0);
+    Restore.Result result = rig.restore(copy, options.guessing());
+    assertThat(result.undetermined()).isNotEmpty();
+    assertThat(result.leftOut()).isEmpty();
+    return copy;
+  }
+
+  private void assertBills(MemoryAccess copy, List<Long> bill) {
     assertThat(bills(copy, rig.nowMs()))
         .isEqualTo(bills(source, rig.nowMs()))
         .containsExactly(bill);
@@ -58,24 +73,6 @@ abstract class LoggedCluster {
     assertThatThrownBy(() -> rig.restore(copy, options))
         .hasMessageContainingAll("nothing was changed", "acme, " + METER + ", from ", missing);
     assertThat(copy.ask(new Request.ListLimits("acme")).status()).isEqualTo(Status.NOT_FOUND);
-  }
-
-  void logPeriodLimitOfLastChange(long limit, @Nullable Long startMs) {
-    logRowOfLastChange(limit, null, startMs);
-  }
-
-  void logRowOfLastChange(long limit, @Nullable Long used, @Nullable Long startMs) {
-    ChangeLine it = changes.removeLast();
-    changes.add(
-        new ChangeLine(
-            it.place(),
-            it.request(),
-            it.sentAtMs(),
-            it.timeMs(),
-            it.version(),
-            startMs,
-            limit,
-            used));
   }
 
   MemoryAccess restore(Restore.Options options) throws IOException {

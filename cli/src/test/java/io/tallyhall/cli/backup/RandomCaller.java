@@ -12,11 +12,9 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -27,16 +25,11 @@ final class RandomCaller extends RandomWorkspace {
   static final long LONGEST_HOLD_MS = 200_000;
 
   /**
-   * What the logs have beyond what they must. Without period limits, they have every hold.
+   * What the logs have beyond what they must.
    *
    * @param calm whether no answer is lost, and no change races a call or the end of a period
    */
-  record Style(
-      boolean versions, boolean ops, boolean periodLimits, boolean releases, boolean calm) {
-    boolean determinesEveryBill() {
-      return calm && versions && periodLimits;
-    }
-  }
+  record Style(boolean versions, boolean ops, boolean releases, boolean calm) {}
 
   /**
    * @param line null if the call is in no log
@@ -57,12 +50,6 @@ final class RandomCaller extends RandomWorkspace {
   final List<ObjectNode> unansweredWork = new ArrayList<>();
   final List<Call> changes = new ArrayList<>();
 
-  /**
-   * No log says whether a hold's commit came before such a cut, and so what its shortfall became,
-   * or whether a grant or a shared size paid for it.
-   */
-  final Set<String> cutUnderHolds = new HashSet<>();
-
   private final long clockErrorMs;
   private final boolean overlapsHolds;
   private final boolean hasScopes;
@@ -77,9 +64,6 @@ final class RandomCaller extends RandomWorkspace {
   private final List<Logged> delayed = new ArrayList<>();
 
   private long lastCallMs;
-
-  /** Of the last call that held, or whose line does not say that it did not. */
-  private long lastHoldMs;
 
   private long lastChangeMs;
   private boolean isChangeDue;
@@ -98,13 +82,12 @@ final class RandomCaller extends RandomWorkspace {
     this.hasScopes = hasScopes;
 
     this.clockErrorMs = clockErrorMs;
-    boolean periodLimits = random.nextInt(3) > 0;
+    boolean mayLackHolds = random.nextInt(3) > 0;
     style =
         new Style(
             random.nextInt(4) > 0,
             random.nextInt(4) > 0,
-            periodLimits,
-            !periodLimits || random.nextBoolean(),
+            !mayLackHolds || random.nextBoolean(),
             random.nextInt(3) > 0);
     overlapsHolds = random.nextInt(3) > 0;
   }
@@ -226,15 +209,15 @@ final class RandomCaller extends RandomWorkspace {
       note("that answer is lost");
       unanswered.add(new Unanswered(change, sentAtMs));
     } else {
-      logChange(change, answer, sentAtMs, true);
+      logChange(change, answer, sentAtMs);
     }
   }
 
   private void resend(Unanswered lost) {
-    logChange(lost.change, ask(lost.change), lost.sentAtMs, false);
+    logChange(lost.change, ask(lost.change), lost.sentAtMs);
   }
 
-  private void logChange(Request.OnWorkspace change, Answer answer, long sentAtMs, boolean atOnce) {
+  private void logChange(Request.OnWorkspace change, Answer answer, long sentAtMs) {
     if (answer.status() != Status.OK && answer.status() != Status.GRANTED) {
       return;
     }
@@ -250,34 +233,18 @@ final class RandomCaller extends RandomWorkspace {
       line.put("name", limit.name()).put("key", ((Request.LimitChange) change).key());
       line.put("op", "delete").put("version", style.versions ? limit.version() : null);
       if (change instanceof Request.PutLimit put) {
-        addPut(put, line, atOnce);
+        addPut(put, line);
       }
     }
     note("logs " + line.put("time", nowMs() + errorMs));
     changes.add(new Call(change, answer, line));
   }
 
-  /** After a lost answer the limit may have changed again, so the holds must tell. */
-  private void addPut(Request.PutLimit put, ObjectNode line, boolean atOnce) {
+  private void addPut(Request.PutLimit put, ObjectNode line) {
     line.put("op", "put").put("limit", put.size()).put("meter", put.spec().meter());
     line.put("soft", put.spec().soft());
     line.put("period", put.spec().period().name().toLowerCase(Locale.ROOT));
     line.put("replace", put.replace()).put("if_version", put.ifVersion());
-    if (style.periodLimits && atOnce) {
-      var usage = (Answer.Usage) cluster.ask(new Request.ReadUsage(workspace, null));
-      usage.limits().stream()
-          .filter(row -> row.name().equals(put.name()))
-          .forEach(
-              row -> {
-                line.put("period_limit", row.limit()).put("period_used", row.used());
-                line.put("period_start", row.periodStartMs());
-                boolean hasAGrantLeft = row.limit() > Math.max(put.size(), row.used());
-                if ((row.held() > 0 && row.remaining() == 0)
-                    || ((hasAGrantLeft || softLimits) && lastHoldMs >= row.periodStartMs())) {
-                  cutUnderHolds.add(row.name());
-                }
-              });
-    }
   }
 
   private void spend(Op op, String key, Amounts amounts) {
@@ -305,7 +272,7 @@ final class RandomCaller extends RandomWorkspace {
             workspace, newKey(), amounts, pick(20_000L, LONGEST_HOLD_MS, LONGEST_HOLD_MS));
     if (ask(reserve) instanceof Answer.Allowed allowed) {
       holds.add(new Hold(reserve, allowed));
-      lastHoldMs = nowMs();
+
       if (!overlapsHolds) {
         settle(holds.removeLast());
       }
@@ -355,22 +322,15 @@ final class RandomCaller extends RandomWorkspace {
   }
 
   private void logRelease(Hold hold) {
-    if (style.releases
-        || changes.stream().anyMatch(RandomCaller::lacksPeriodLimit)
-        || !unanswered.isEmpty()) {
+    if (style.releases) {
       ObjectNode line = workLine(hold.reserve, hold.answer.decidedAtMs()).put("op", "release");
       work.add(new Call(hold.reserve, hold.answer, line));
     }
   }
 
-  private static boolean lacksPeriodLimit(Call change) {
-    ObjectNode line = change.line;
-    return change.request instanceof Request.PutLimit && line != null && !line.has("period_limit");
-  }
-
   private void logWork(Decide call, Answer answer, long decidedAtMs) {
     ObjectNode line = workLine(call, decidedAtMs);
-    lastHoldMs = style.ops ? lastHoldMs : nowMs();
+
     if (style.ops) {
       line.put("op", call.op().name().toLowerCase(Locale.ROOT));
       if (answer instanceof Answer.Committed committed) {

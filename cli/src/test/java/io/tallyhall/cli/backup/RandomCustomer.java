@@ -33,7 +33,6 @@ import io.tallyhall.ledger.backup.WorkspaceLine;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,6 @@ final class RandomCustomer extends RandomWorkspace {
   static final List<Party> SUBJECTS = List.of(Party.of("ann", null), Party.of("bob", null));
   static final long LONGEST_HOLD_MS = 90_000;
   static final long CLOCK_ERROR_MS = 50;
-  private static final long RACE_MS = 1_100;
 
   private static final LimitSpec MINUTELY = LimitSpec.of(METER, PeriodKind.MINUTE);
 
@@ -83,9 +81,6 @@ final class RandomCustomer extends RandomWorkspace {
   final List<Request.Grant> grants = new ArrayList<>();
   final List<SetOverride> overrides = new ArrayList<>();
 
-  /** No log says when a hold ended, so one may have raced any later event. */
-  boolean mayHaveRaced;
-
   boolean hasLargeHolds;
 
   private final List<Long> dueMs = new ArrayList<>(List.of(0L));
@@ -117,9 +112,9 @@ final class RandomCustomer extends RandomWorkspace {
   }
 
   void step() {
-    noteRaces();
+    noteBoundaries();
     act();
-    noteRaces();
+    noteBoundaries();
   }
 
   /** Earlier periods are empty, and no log says whether the workspace had them. */
@@ -143,7 +138,7 @@ final class RandomCustomer extends RandomWorkspace {
     return dueMs.stream().anyMatch(ms -> Math.floorMod(ms - nowMs() + 1_500, 60_000) < 3_500);
   }
 
-  private void noteRaces() {
+  private void noteBoundaries() {
     usage()
         .forEach(
             row ->
@@ -151,7 +146,6 @@ final class RandomCustomer extends RandomWorkspace {
                     List.of(
                         row.periodEndMs(),
                         row.periodEndMs() == Answer.NEVER ? 0 : row.periodStartMs())));
-    mayHaveRaced |= dueMs.stream().anyMatch(ms -> Math.abs(ms - nowMs()) < RACE_MS);
   }
 
   private void act() {
@@ -206,7 +200,7 @@ final class RandomCustomer extends RandomWorkspace {
     Decide reserve =
         attributed(Decide.reserve(workspace, newKey(), size, pick(3_000L, LONGEST_HOLD_MS)));
     if (ask(reserve) instanceof Answer.Allowed allowed) {
-      mayHaveRaced = true;
+
       hasLargeHolds = isBusy;
       open.add(new Held(reserve, allowed.decidedAtMs(), 0));
     }
@@ -318,13 +312,8 @@ final class RandomCustomer extends RandomWorkspace {
     long sentAtMs = nowMs();
     if (ask(change) instanceof WorkspaceView view) {
       long timeMs = nowMs();
-      List<WorkspaceLine.Row> rows =
-          usage().stream()
-              .map(
-                  it -> new WorkspaceLine.Row(it.name(), it.periodStartMs(), it.limit(), it.used()))
-              .toList();
       changes.add(
-          new WorkspaceLine(place(), change, sentAtMs, timeMs, view.version(), planVersion, rows));
+          new WorkspaceLine(place(), change, sentAtMs, timeMs, view.version(), planVersion));
     }
   }
 
@@ -377,17 +366,7 @@ final class RandomCustomer extends RandomWorkspace {
     if (ask(change) instanceof Answer.Limit limit) {
 
       long timeMs = nowMs();
-      Optional<LimitUsage> row = usage().stream().filter(it -> it.name().equals(name)).findAny();
-      changes.add(
-          new ChangeLine(
-              place(),
-              change,
-              sentAtMs,
-              timeMs,
-              limit.version(),
-              row.map(LimitUsage::periodStartMs).orElse(null),
-              row.map(LimitUsage::limit).orElse(null),
-              row.map(LimitUsage::used).orElse(null)));
+      changes.add(new ChangeLine(place(), change, sentAtMs, timeMs, limit.version(), null));
     }
   }
 
@@ -405,9 +384,7 @@ final class RandomCustomer extends RandomWorkspace {
     if (ask(grant) instanceof Answer.Granted granted) {
       grants.add(grant);
       dueMs.add(requireNonNullElse(expiresAtMs, 0L));
-      changes.add(
-          new ChangeLine(
-              place(), grant, sentAtMs, nowMs(), 0, granted.periodStartMs(), null, null));
+      changes.add(new ChangeLine(place(), grant, sentAtMs, nowMs(), 0, granted.periodStartMs()));
     }
   }
 
@@ -456,7 +433,6 @@ final class RandomCustomer extends RandomWorkspace {
         log(Op.RELEASE, first, tokens(0), denied.decidedAtMs(), Amounts.NONE);
       } else {
         beganUnlogged = true;
-        mayHaveRaced = true;
       }
     }
     note(place() + ": " + call + " -> " + answer);

@@ -71,7 +71,7 @@ class RestoreChangesTest extends LoggedCluster {
     rig.backUp(false);
     source.ask(Decide.reserve("acme", "hold", tokens(800), 60_000));
     changeCalmly(put(PeriodKind.DAY, 100));
-    logPeriodLimitOfLastChange(800, null);
+
     source.ask(Decide.release("acme", "hold"));
     spend(Op.CHARGE, 100);
     spend(Op.RECORD, 5);
@@ -80,18 +80,39 @@ class RestoreChangesTest extends LoggedCluster {
   }
 
   @Test
-  void aCutAtAFullLimitNeedsItsPeriodUsed() throws IOException {
+  void aHoldThatIsInNoLogCannotChangeAnUnnamedBill() throws IOException {
     change(put(PeriodKind.DAY, 1_000));
     rig.backUp(false);
     source.ask(Decide.reserve("acme", "not logged", tokens(800), 60_000));
     spend(Op.RECORD, 1_500);
-    source.ask(Decide.release("acme", "not logged"));
     changeCalmly(put(PeriodKind.DAY, 100));
+    source.ask(Decide.release("acme", "not logged"));
 
-    logPeriodLimitOfLastChange(1_000, null);
-    assertUndetermined(billing(work).withChanges(changes), "period_used");
-    logRowOfLastChange(1_000, 1_000L, null);
-    assertRestoresExactly(List.of(1_000L, 1_000L, 500L));
+    assertUndetermined(billing(work).withChanges(changes), "how much had been used and held at");
+  }
+
+  @Test
+  void aCutUnderWhichAllTheWorkFitsIsExactWhateverWasHeld() throws IOException {
+    change(put(PeriodKind.DAY, 1_000));
+    rig.backUp(false);
+    source.ask(Decide.reserve("acme", "not logged", tokens(950), 60_000));
+    spend(Op.RECORD, 100);
+    change(put(PeriodKind.DAY, 100));
+    source.ask(Decide.release("acme", "not logged"));
+
+    assertRestoresExactly(List.of(100L, 100L, 0L));
+  }
+
+  @Test
+  void aRaiseIsExactWhateverWorkRacedIt() throws IOException {
+    change(put(PeriodKind.DAY, 100));
+    rig.backUp(false);
+    long reservedAt = reserve("job", 80);
+    spend(Op.RECORD, 300);
+    change(put(PeriodKind.DAY, 500));
+    commit("job", 400, reservedAt);
+
+    assertRestoresExactly(List.of(500L, 500L, 200L));
   }
 
   @ParameterizedTest
@@ -107,33 +128,12 @@ class RestoreChangesTest extends LoggedCluster {
     rig.backUp(false);
     changeCalmly(put(PeriodKind.DAY, 50));
 
-    MemoryAccess copy = restore(billing(work).withChanges(changes));
+    MemoryAccess copy = restore(billing(work).withChanges(changes).guessing());
     copy.admin(new AdminRequest.Split("acme", 3, null, 0));
     assertThat(bills(copy, rig.nowMs())).containsExactly(List.of(800L, 0L, 0L));
     copy.ask(Decide.commit("acme", held.getFirst(), tokens(70)));
     held.subList(1, 8).forEach(key -> copy.ask(Decide.release("acme", key)));
     assertThat(bills(copy, rig.nowMs())).containsExactly(List.of(70L, 70L, 0L));
-  }
-
-  @Test
-  void aHoldThatNoLineEndsKeepsTheRoomThatAReadingShows() throws IOException {
-    change(put(PeriodKind.DAY, 2_500));
-    source.ask(Decide.reserve("acme", "long", tokens(100), 900_000));
-    long reservedAtMs = reserve("short", 250);
-    rig.backUp(false);
-    spend(Op.CHARGE, 1_030);
-    changeCalmly(put(PeriodKind.DAY, 1_000));
-    logRowOfLastChange(1_380, 1_030L, null);
-    spend(Op.RECORD, 40);
-    commit("short", 150, reservedAtMs);
-    changeCalmly(put(PeriodKind.DAY, 500));
-    logRowOfLastChange(1_280, 1_180L, null);
-    changeCalmly(put(PeriodKind.DAY, 2_500));
-
-    MemoryAccess copy = restore(billing(work).withChanges(changes));
-
-    Request read = new Request.ReadUsage("acme", null);
-    assertThat(copy.ask(read)).isEqualTo(source.ask(read));
   }
 
   @Test
@@ -149,36 +149,14 @@ class RestoreChangesTest extends LoggedCluster {
   }
 
   @Test
-  void aCutThatMayHaveStoppedAtAHoldNeedsItsPeriodLimit() throws IOException {
+  void aCutThatMayHaveStoppedAtAHoldIsNamed() throws IOException {
     change(put(PeriodKind.DAY, 10_000));
     rig.backUp(false);
     long reservedAt = reserve("job", 3_000);
     changeCalmly(put(PeriodKind.DAY, 1_000));
     commit("job", 3_500, reservedAt);
 
-    assertUndetermined(billing(work).withChanges(changes), "the period_limit of");
-    logPeriodLimitOfLastChange(3_000, null);
-    assertRestoresExactly(List.of(3_000L, 3_000L, 500L));
-  }
-
-  @Test
-  void aPeriodLimitThatMayBeTheNextPeriodsIsNotBelieved() throws IOException {
-    change(put(PeriodKind.MINUTE, 10_000));
-    rig.backUp(false);
-    long nextMs = (rig.nowMs() / 60_000 + 2) * 60_000;
-    source.pause(nextMs - 10_000 - rig.nowMs());
-    long reservedAt = reserve("job", 3_000);
-    changeCalmly(put(PeriodKind.MINUTE, 1_000));
-    commit("job", 3_500, reservedAt);
-    source.pause(10_000);
-
-    for (Long startMs : new Long[] {null, nextMs}) {
-      logPeriodLimitOfLastChange(1_000, startMs);
-      assertUndetermined(billing(work).withChanges(changes), "with its period_start");
-    }
-    logPeriodLimitOfLastChange(3_000, nextMs - 60_000);
-    assertThat(bills(restore(billing(work).withChanges(changes)), reservedAt))
-        .containsExactly(List.of(3_000L, 3_000L, 500L));
+    assertUndetermined(billing(work).withChanges(changes), "how much had been used and held at");
   }
 
   @Test

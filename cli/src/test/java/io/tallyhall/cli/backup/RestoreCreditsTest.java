@@ -19,7 +19,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,7 +63,7 @@ class RestoreCreditsTest extends LoggedCluster {
       }
     }
 
-    MemoryAccess copy = restore(billing(work).withChanges(changes));
+    MemoryAccess copy = restoreNamed(billing(work).withChanges(changes));
     assertThat(copy.ask(LIST)).isEqualTo(source.ask(LIST));
     instants.add(rig.nowMs());
     instants.forEach(atMs -> assertThat(bills(copy, atMs)).isEqualTo(bills(source, atMs)));
@@ -103,7 +102,7 @@ class RestoreCreditsTest extends LoggedCluster {
     source.pause(1_500);
     spend(Op.CHARGE, 5);
 
-    MemoryAccess copy = restore(billing(work).withChanges(log));
+    MemoryAccess copy = restoreNamed(billing(work).withChanges(log));
     instants.forEach(atMs -> assertThat(bills(copy, atMs)).isEqualTo(bills(source, atMs)));
     assertThat(copy.ask(LIST)).isEqualTo(source.ask(LIST));
     assertThat(copy.ask(takeBack)).isEqualTo(new Answer.TakenBack(310, true));
@@ -136,11 +135,11 @@ class RestoreCreditsTest extends LoggedCluster {
     }
     spend(Op.CHARGE, 200);
     log.addAll(0, changes);
-    assertThat(restore(billing(work).withChanges(log)).ask(LIST)).isEqualTo(source.ask(LIST));
+    assertThat(restoreNamed(billing(work).withChanges(log)).ask(LIST)).isEqualTo(source.ask(LIST));
     source.pause(60_000);
     spend(Op.CHARGE, 1);
 
-    MemoryAccess copy = restore(billing(work).withChanges(log));
+    MemoryAccess copy = restoreNamed(billing(work).withChanges(log));
     instants.forEach(atMs -> assertThat(bills(copy, atMs)).isEqualTo(bills(source, atMs)));
     assertThat(copy.ask(LIST)).isEqualTo(source.ask(LIST));
   }
@@ -152,30 +151,8 @@ class RestoreCreditsTest extends LoggedCluster {
     log.add(takeBack());
     refund(600);
 
-    assertUndetermined(billing(work).withChanges(log), "how much had been used at take back");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, 400", "false, 400", "true, 700", "false, 700"})
-  void soDoesOneWithinTheLogsClockErrorButNoOther(boolean refundsFirst, long apartMs)
-      throws IOException {
-    spend500OfCredit();
-    List<LoggedChange> log = new ArrayList<>(changes);
-    if (refundsFirst) {
-      refund(600);
-      source.pause(apartMs);
-    }
-    log.add(takeBack());
-    if (!refundsFirst) {
-      source.pause(apartMs);
-      refund(600);
-    }
-    if (apartMs < Restore.Options.CLOCK_ERROR_MS) {
-      assertUndetermined(billing(work).withChanges(log), "how much had been used at take back");
-    } else {
-      MemoryAccess copy = restore(billing(work).withChanges(log));
-      assertThat(bills(copy, rig.nowMs())).isEqualTo(bills(source, rig.nowMs()));
-    }
+    assertUndetermined(
+        billing(work).withChanges(log), "how much had been used and held at take back");
   }
 
   @Test
@@ -210,9 +187,24 @@ class RestoreCreditsTest extends LoggedCluster {
     work.add(new WorkLine("release", "acme", "job", tokens(600), heldAtMs, Op.RELEASE));
 
     assertThat(bills(source, rig.nowMs())).containsExactly(List.of(100L, 100L, 300L));
-    assertThat(bills(restore(billing(work).withChanges(log).guessing()), rig.nowMs()))
-        .isEqualTo(bills(source, rig.nowMs()));
-    assertUndetermined(billing(work).withChanges(log), "how much had been used at take back");
+
+    assertUndetermined(
+        billing(work).withChanges(log), "how much had been used and held at take back");
+  }
+
+  @Test
+  void aHoldThatMayHaveEndedAfterItsCreditExpiredIsNamedThoughNoLineIsSoLate() throws IOException {
+    change(put(PeriodKind.YEAR, 100));
+    change(new Request.Grant("acme", NAME, "brief", 500, rig.nowMs() + 30_000));
+    rig.backUp(false);
+    source.pause(2_000);
+    work.add(new WorkLine("job", "acme", "job", tokens(400), rig.nowMs(), Op.COMMIT));
+    source.ask(Request.Decide.reserve("acme", "job", tokens(100), 600_000));
+    source.pause(40_000);
+    source.ask(Request.Decide.commit("acme", "job", tokens(400)));
+
+    assertThat(bills(source, rig.nowMs())).containsExactly(List.of(100L, 100L, 300L));
+    assertUndetermined(billing(work).runAt(rig.nowMs()), "when credit came, expired or moved on");
   }
 
   private void spend500OfCredit() throws IOException {

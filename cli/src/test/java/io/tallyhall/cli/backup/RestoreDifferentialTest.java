@@ -35,8 +35,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs random histories on a cluster, and restores it from its backup and its callers' logs. Every
- * row of usage must then read as it did, unless the restore has named its period, which it may not
- * if the logs are full, nothing raced and no cut met open holds. Every resend must replay.
+ * row of usage must then read as it did, unless the restore has named its period. If the logs are
+ * full and nothing raced, it may do that only for a cut or a grant. Every resend must replay.
  */
 class RestoreDifferentialTest {
   private static final int HISTORIES_A_SEED = 25;
@@ -165,7 +165,9 @@ class RestoreDifferentialTest {
             .withChanges(changes, clockErrorMs + STAMP_ERROR_MS)
             .runAt(copy.cluster.clock().wallMillis())
             .guessing();
-    return Restore.run(copy, folder, options, _ -> {});
+    Restore.Result result = Restore.run(copy, folder, options, _ -> {});
+    assertThat(result.leftOut()).allMatch(it -> it.reason().startsWith("the grant met no limit"));
+    return result;
   }
 
   /** In no order, and with some lines twice. */
@@ -187,14 +189,10 @@ class RestoreDifferentialTest {
     Map<Row, List<Long>> before = rowsOf(old, caller.workspace, startMs, endMs);
     Map<Row, List<Long>> after = rowsOf(copy, caller.workspace, startMs, endMs);
     COMPARED.count("restores of a history");
-    if (caller.style.determinesEveryBill()) {
+    if (caller.style.calm() && caller.style.versions()) {
       assertThat(doubtsOf(caller))
           .as(() -> describe(caller, "doubts"))
-          .allMatch(
-              it ->
-                  caller.cutUnderHolds.contains(it.name())
-                      && it.missing().matches(".*(cut|took over).*"));
-      COMPARED.count("restores that may name nothing");
+          .allMatch(it -> it.missing().startsWith("how much had been used and held"));
     }
     for (Row row :
         Stream.concat(before.keySet().stream(), after.keySet().stream()).distinct().toList()) {

@@ -101,7 +101,7 @@ class RestoreGrantsTest extends LoggedCluster {
     change(grant("another", 1));
     change(grant("top-up", 50));
 
-    assertRestoresExactly(List.of(isForgotten ? 151L : 101L, 0L, 0L));
+    assertNamedAndGuessedRightly(List.of(isForgotten ? 151L : 101L, 0L, 0L));
     logStartOfLastChange(null);
     assertUndetermined(billing(work).withChanges(changes), "may have been forgotten");
   }

@@ -35,6 +35,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Backups in parts and salvages, whose ranges were copied at different times or not at all. */
@@ -157,7 +158,11 @@ class RestoreMixedAgesTest {
     restored.backUp(true);
     MemoryAccess second = restored.newCluster(0);
 
-    restored.restore(second, billing(List.of()).withChanges(log));
+    restored.restore(
+        second,
+        billing(List.of())
+            .withChanges(
+                Stream.concat(log.stream(), Stream.of(new LoggedChange.OfFormat(8, 1))).toList()));
 
     assertThat(second.ask(READ_USAGE))
         .isInstanceOfSatisfying(
@@ -191,8 +196,7 @@ class RestoreMixedAgesTest {
     var put = new WorkspaceChange(CUSTOMER, new WorkspaceChange.Put(edit, null), ChangeTerms.of(0));
     long version = ((WorkspaceView) source.ask(put)).version();
     log.add(
-        new WorkspaceLine(
-            edit.toString(), put, rig.nowMs(), rig.nowMs(), version, planVersion, List.of()));
+        new WorkspaceLine(edit.toString(), put, rig.nowMs(), rig.nowMs(), version, planVersion));
     source.pause(2_000);
   }
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
-import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
@@ -86,12 +85,9 @@ class RestorePlansTest extends LoggedCluster {
         (Answer.Allowed) source.ask(Request.Decide.reserve("acme", "job", tokens(100), 600_000));
     source.pause(61_000 - rig.nowMs() % 60_000);
     putWorkspace(EDIT.onPlan("metered"), null);
-    logUsageOfLastChange();
+
     spend(Op.CHARGE, 700);
     changeCalmly(new Request.PutLimit("acme", METER, soft.spec(), 300, null, 0));
-    LimitUsage cut =
-        ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null))).limits().getFirst();
-    logRowOfLastChange(cut.limit(), cut.used(), cut.periodStartMs());
     source.ask(Request.Decide.commit("acme", "job", tokens(30)));
     work.add(new WorkLine("job", "acme", "job", tokens(30), held.decidedAtMs(), Op.COMMIT));
 
@@ -100,27 +96,6 @@ class RestorePlansTest extends LoggedCluster {
     if (rig.restore(copy, logs().guessing()).undetermined().isEmpty()) {
       assertSame(copy);
     }
-  }
-
-  private void logUsageOfLastChange() {
-    var it = (WorkspaceLine) log.removeLast();
-    List<WorkspaceLine.Row> rows =
-        ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null)))
-            .limits().stream()
-                .map(
-                    row ->
-                        new WorkspaceLine.Row(
-                            row.name(), row.periodStartMs(), row.limit(), row.used()))
-                .toList();
-    log.add(
-        new WorkspaceLine(
-            it.place(),
-            it.request(),
-            it.sentAtMs(),
-            it.timeMs(),
-            it.version(),
-            it.planVersion(),
-            rows));
   }
 
   @Test
@@ -257,7 +232,7 @@ class RestorePlansTest extends LoggedCluster {
     spend(Op.RECORD, 7);
     change(WorkspaceChange.delete("acme", false, 0).withKey("left"), 0);
 
-    assertSame(restore(logs()));
+    assertSame(restoreNamed(logs()));
   }
 
   @Test
@@ -290,21 +265,7 @@ class RestorePlansTest extends LoggedCluster {
     source.ask(Request.Decide.reserve("acme", "hold", tokens(40), 3_600_000));
     rig.backUp(false);
     putWorkspace(anchored(), null);
-    assertSame(restore(logs()));
-
-    var line = (WorkspaceLine) log.removeLast();
-    List<WorkspaceLine.Row> rows =
-        ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null)))
-            .limits().stream()
-                .map(
-                    row ->
-                        new WorkspaceLine.Row(
-                            row.name(), row.periodStartMs(), row.limit(), row.used()))
-                .toList();
-    log.add(
-        new WorkspaceLine(
-            "anchor", line.request(), line.sentAtMs(), line.timeMs(), line.version(), 0, rows));
-    assertSame(restore(logs()));
+    assertSame(restoreNamed(logs()));
   }
 
   @Test
@@ -320,7 +281,7 @@ class RestorePlansTest extends LoggedCluster {
     putWorkspace(EDIT.onPlan("metered"), null);
     spend(Op.CHARGE, 140);
 
-    assertSame(restore(logs()));
+    assertSame(restoreNamed(logs()));
     assertThat(bills(source, rig.nowMs())).contains(List.of(135L, 135L, 5L));
   }
 
@@ -341,12 +302,12 @@ class RestorePlansTest extends LoggedCluster {
     spend(Op.CHARGE, 20);
     putWorkspace(anchored(), null);
     putOwn(plain, 800);
-    assertSame(restore(logs()));
+    assertSame(restoreNamed(logs()));
 
     changeCalmly(new Request.DeleteLimit("acme", "own", null, 0));
     putWorkspace(anchored(), null);
     putOwn(plain, 800);
-    assertSame(restore(logs()));
+    assertSame(restoreNamed(logs()));
     assertThat(bills(source, rig.nowMs())).contains(List.of(780L, 0L, 0L));
   }
 
@@ -362,10 +323,10 @@ class RestorePlansTest extends LoggedCluster {
     for (int i = 0; i < grants; i++) {
       changeCalmly(new Request.Grant("acme", "own", "top-up-" + i, 500));
     }
-    assertSame(restore(logs()));
+    assertSame(restoreNamed(logs()));
 
     putWorkspace(anchored(), null);
-    assertSame(restore(logs()));
+    assertSame(restoreNamed(logs()));
   }
 
   private void putOwn(LimitSpec spec, long size) {
@@ -424,13 +385,7 @@ class RestorePlansTest extends LoggedCluster {
     long version = ((WorkspaceView) source.ask(change)).version();
     log.add(
         new WorkspaceLine(
-            change.action().toString(),
-            change,
-            sentAtMs,
-            rig.nowMs(),
-            version,
-            planVersion,
-            List.of()));
+            change.action().toString(), change, sentAtMs, rig.nowMs(), version, planVersion));
     source.pause(1_500);
   }
 }

@@ -95,7 +95,7 @@ class RestorePurgesTest extends LoggedCluster {
     log.add(new ChangeLine("credit", grant("paid", 500), backMs + HOUR_MS, 0, null));
     charge(60, backMs + 2 * HOUR_MS);
 
-    MemoryAccess copy = restoreAt(backMs + 3 * HOUR_MS);
+    MemoryAccess copy = restoreGuessingAt(backMs + 3 * HOUR_MS);
 
     assertThat(bills(copy, copy.millis())).containsExactly(List.of(600L, 60L, 0L));
   }
@@ -133,6 +133,18 @@ class RestorePurgesTest extends LoggedCluster {
             Answer.Usage.class, it -> assertThat(it.limits().getFirst().limit()).isEqualTo(100));
   }
 
+  @Test
+  void aKeyOfThePurgedLifeIsNewInTheNext() throws IOException {
+    long backMs = workAndPurge(true) + 60 * HOUR_MS;
+    log.add(new ChangeLine("back", put(PeriodKind.LIFETIME, 2_000), backMs, 1, null));
+    String key = work.removeLast().key();
+    work.add(new WorkLine("again", "acme", key, tokens(60), backMs + 2_000, Op.CHARGE));
+
+    MemoryAccess copy = restoreAt(backMs + HOUR_MS);
+
+    assertThat(bills(copy, copy.millis())).containsExactly(List.of(2_000L, 60L, 0L));
+  }
+
   /** Returns when the purge began. */
   private long workAndPurge(boolean backupHasThePurge) throws IOException {
     changeCalmly(put(PeriodKind.LIFETIME, 1_000));
@@ -144,7 +156,7 @@ class RestorePurgesTest extends LoggedCluster {
     }
     long version = ((WorkspaceView) source.ask(PURGE)).version();
     long nowMs = rig.nowMs();
-    log.add(new WorkspaceLine("purge", PURGE, nowMs, nowMs, version, 0, List.of()));
+    log.add(new WorkspaceLine("purge", PURGE, nowMs, nowMs, version, 0));
     source.pause(1_500);
     if (backupHasThePurge) {
       rig.backUp(false);
@@ -160,6 +172,13 @@ class RestorePurgesTest extends LoggedCluster {
     MemoryAccess copy = new MemoryAccess(3, 3, timeMs);
     log.addAll(changes);
     rig.restore(copy, RestoreRig.billing(work).withChanges(log));
+    return copy;
+  }
+
+  private MemoryAccess restoreGuessingAt(long timeMs) throws IOException {
+    MemoryAccess copy = new MemoryAccess(3, 3, timeMs);
+    log.addAll(changes);
+    rig.restore(copy, RestoreRig.billing(work).withChanges(log).guessing());
     return copy;
   }
 }

@@ -85,21 +85,13 @@ class RestoreRoughTimesTest extends LoggedCluster {
   }
 
   @Test
-  void workInTheMinuteOfARaiseThatItDidNotNeedIsRestored() throws IOException {
+  void workInTheMinuteOfARaiseIsNamed() throws IOException {
     changeCalmly(put(MONTH, 1_000));
     enterNextMinute();
     changeCalmly(put(MONTH, 2_000));
     spend(Op.RECORD, 700);
-    assertRestores(options(roughWork(), changes));
-  }
 
-  @Test
-  void workInTheMinuteOfThePutOfItsOnlyLimitIsRestored() throws IOException {
-    changeCalmly(DELETE);
-    enterNextMinute();
-    changeCalmly(put(YEAR, 1_000));
-    spend(Op.RECORD, 700);
-    assertRestores(options(roughWork(), changes));
+    assertUndetermined(options(roughWork(), changes), LACKING);
   }
 
   @Test
@@ -107,7 +99,7 @@ class RestoreRoughTimesTest extends LoggedCluster {
     changeCalmly(put(YEAR, 5_000).replacing());
     spend(Op.RECORD, 700);
     changeCalmly(put(MONTH, 100).replacing());
-    assertUndetermined(options(roughWork(), changes), "which work raced");
+    assertUndetermined(options(roughWork(), changes), LACKING);
   }
 
   @Test
@@ -115,6 +107,7 @@ class RestoreRoughTimesTest extends LoggedCluster {
     change(new Request.Grant("acme", METER, "promotion", 600, rig.nowMs() + 60_000));
     source.pause(70_000);
     spend(Op.RECORD, 700);
+
     assertUndetermined(options(roughWork(), changes), LACKING);
   }
 
@@ -123,16 +116,6 @@ class RestoreRoughTimesTest extends LoggedCluster {
     spend(Op.RECORD, 700);
     changeCalmly(put(YEAR, 5_000).replacing());
     assertUndetermined(options(work, roughReplacement()), LACKING);
-  }
-
-  @Test
-  void aRoughReplacementInAQuietMinuteIsRestored() throws IOException {
-    spend(Op.RECORD, 70);
-    enterNextMinute();
-    changeCalmly(put(YEAR, 5_000).replacing());
-    enterNextMinute();
-    spend(Op.RECORD, 700);
-    assertRestores(options(work, roughReplacement()));
   }
 
   private void enterNextMinute() {

@@ -85,9 +85,7 @@ class RestoreSignUpsTest extends LoggedCluster {
       source.ask(itemising(false));
     }
     long version = ((WorkspaceView) source.ask(itemising(true))).version();
-    log.add(
-        new WorkspaceLine(
-            "itemise", itemising(true), rig.nowMs(), rig.nowMs(), version, 0, List.of()));
+    log.add(new WorkspaceLine("itemise", itemising(true), rig.nowMs(), rig.nowMs(), version, 0));
     MemoryAccess copy = rig.newCluster(0);
 
     rig.restore(copy, logs().guessing());

@@ -119,7 +119,7 @@ class RestoreSubjectsTest {
     var raise =
         new LoggedChange.OfOverride(
             "", new SetOverride("acme", BOB, "member", 150L, 0), rig.nowMs());
-    MemoryAccess copy = restore(RestoreRig.billing(work).withChanges(List.of(raise)));
+    MemoryAccess copy = restore(RestoreRig.billing(work).withChanges(List.of(raise)).guessing());
 
     assertThat(copy.ask(charge("after", 5, BOB))).asString().contains("replayed=true");
     assertThat(copy.ask(charge("after", 5, ANN)).status()).isEqualTo(Status.MISMATCH);
@@ -265,7 +265,8 @@ class RestoreSubjectsTest {
     rig.folder.list().stream().filter(it -> it.endsWith(".records")).forEach(rig.folder::rot);
     return restore(
         new Restore.Options(List.of(before, after), List.of(), true, Zones.UTC_ONLY)
-            .withChanges(List.of(cut)));
+            .withChanges(List.of(cut))
+            .guessing());
   }
 
   private WorkLine chargeAnn(String workspace, String key, long amount) {

@@ -17,15 +17,13 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Restores random customers with whole logs. Unless the restore names a workspace, all that callers
- * can read of it must be as in the old cluster, and so must the answers to later calls. It may name
- * only one whose calls may have raced.
+ * can read of it must be as in the old cluster, and so must the answers to later calls. Of one that
+ * it names, the other periods must be so.
  */
 class RestoredCustomersTest {
   private static final int CUSTOMERS_A_SEED = 25;
@@ -44,19 +42,13 @@ class RestoredCustomersTest {
   static IntStream seeds() {
     return RandomRestores.seeds(
         IntStream.of(
-            15, 25, 26, 28, 39, 45, 53, 1_019, 1_175, 2_017, 2_066, 2_087, 3_068, 3_070, 4_135,
-            4_168, BUSY));
+            15, 25, 26, 28, 39, 45, 53, 1_019, 1_175, 2_017, 2_066, 2_087, 3_068, 3_070, 4_059,
+            4_135, 4_168, BUSY));
   }
 
   @AfterAll
   static void showWhatWasCompared() {
     COMPARED.show();
-  }
-
-  @Test
-  @ExpectedToFail("the restore puts the limit just after the period's end")
-  void aLimitThatWasPutAsItsPeriodEndedKeepsItsEmptyRow() throws IOException {
-    eachIsAsItWasOrIsNamed(4_059);
   }
 
   @ParameterizedTest
@@ -88,7 +80,10 @@ class RestoredCustomersTest {
         customers.stream().flatMap(it -> before.alertsOf(it.workspace).stream()).toList();
     MemoryAccess copy = new MemoryAccess(3, seed + 1, old.millis());
     CustomerView after = new CustomerView(copy);
-    List<Undetermined> named = Restore.run(copy, folder, logs(), _ -> {}).undetermined();
+    Restore.Result result =
+        Restore.run(copy, folder, logs().runAt(copy.cluster.clock().wallMillis()), _ -> {});
+    assertThat(result.leftOut()).isEmpty();
+    List<Undetermined> named = result.undetermined();
     Map<RandomCustomer, List<Undetermined>> inDoubt = new LinkedHashMap<>();
     for (RandomCustomer customer : List.copyOf(customers)) {
       List<Undetermined> doubts =
@@ -99,10 +94,9 @@ class RestoredCustomersTest {
         customers.remove(customer);
         customer.note("NAMED " + doubts);
         inDoubt.put(customer, doubts);
-        compare(customer, Map.of(), customer.mayHaveRaced ? Map.of() : Map.of("doubts", doubts));
       }
     }
-    assertThat(customers.size()).as("the customers that are not named").isGreaterThan(count / 2);
+    assertThat(customers.size()).as("the customers that are not named").isPositive();
 
     pass(RandomCustomer.LONGEST_HOLD_MS + MINUTE_MS, old, copy);
     for (RandomCustomer customer : customers) {

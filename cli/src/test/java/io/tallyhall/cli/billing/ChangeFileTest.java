@@ -57,8 +57,7 @@ class ChangeFileTest {
     var delete = new Request.DeleteLimit("w", "t", 3L, 0).withKey("k");
     assertThat(reader.parse("log", text))
         .containsExactly(
-            new ChangeLine(
-                "log, line 1", delete, 1_800_000_001_000L, 1_800_000_002_000L, 0, null, null, null),
+            new ChangeLine("log, line 1", delete, 1_800_000_001_000L, 1_800_000_002_000L, 0, null),
             new LoggedChange.KnownPeriod(
                 "w", "t", new Period(1_800_000_000_000L, 1_800_000_060_000L)),
             new LoggedChange.Revocation("gateway", 1_800_000_003_000L));

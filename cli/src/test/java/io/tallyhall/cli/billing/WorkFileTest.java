@@ -28,10 +28,10 @@ class WorkFileTest {
         "{`workspace`:`acme`,`key`:`k`,`amounts`:{`tokens`:1400},`time`:`2027-01-31T23:50:00Z`}\n\n",
         "[{`workspace`:`acme`,`key`:`k`,`amounts`:{`tokens`:1400.0},`time`:1801439400000}]",
         "{`workspace`:`acme`,`key`:`k`,`tokens`:`1400`,`timestamp`:1801439400.0004}",
-        "{`workspace`:`acme`,`key`:`k`,`amounts`:{`tokens`:1400},`user`:{`id`:1},`time`:1,`decided_at`:1801439400}",
+        "{`workspace`:`acme`,`key`:`k`,`amounts`:{`tokens`:1400},`notes`:{`id`:1},`time`:1,`decided_at`:1801439400}",
         "workspace,key,tokens,time\r\nacme,k,1400,2027-02-01T00:50:00+01:00\r\n",
         "Work done\n\nKey;Workspace;Time;Tokens;Notes\nk;acme;31.01.2027 23:50 UTC;1 400;fine\n;;;;",
-        "workspace,key,meter,amount,decided_at,model\nacme,k,tokens,1400,1801439400,large",
+        "workspace,key,meter,amount,decided_at,notes\nacme,k,tokens,1400,1801439400,large",
         "workspace\tkey\tamounts.tokens\tamounts.images\ttime\nacme\tk\t1400\t\t1801439400000000",
         "workspace,key,amounts,time\nacme,k,`{``tokens``: 1400}`,2027-01-31 23:50:00.000000+00"
       })
@@ -39,6 +39,21 @@ class WorkFileTest {
     assertThat(PLAIN.parse("log", text.replace('`', '"')))
         .extracting(WorkLine::workspace, WorkLine::key, WorkLine::amounts, WorkLine::timeMs)
         .containsExactly(tuple("acme", "k", Amounts.of("tokens", 1400), TIME_MS));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '\'',
+      value = {
+        "{`id`:`a1`,`type`:`refunded`,`workspace`:`w`,`key`:`k`,`amounts`:{`t`:1},`time`:1801439400} | a row of the feed",
+        "'id,type,workspace,key,meter,amount,time\na1,charged,w,k,t,1,1801439400' | a row of the feed",
+        "{`status`:`denied`,`workspace`:`w`,`key`:`k`,`amounts`:{`t`:1},`time`:1801439400} | \"status\" is no field",
+        "'workspace,key,amounts.t,subjekt,time\nw,k,1,ann,1801439400' | \"subjekt\" is no field"
+      })
+  void aFieldThatMayChangeWhatALineMeansIsRefused(String text, String message) {
+    assertThatThrownBy(() -> PLAIN.parse("log", text.replace('`', '"')))
+        .hasMessageContaining(message);
   }
 
   @ParameterizedTest

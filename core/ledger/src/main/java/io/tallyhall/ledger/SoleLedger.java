@@ -16,7 +16,6 @@ import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.budget.Standing;
 import io.tallyhall.ledger.budget.UsageRows;
 import io.tallyhall.ledger.budget.Use;
-import io.tallyhall.ledger.budget.WalletKeeper;
 import io.tallyhall.ledger.budget.WalletOpener;
 import io.tallyhall.ledger.budget.WholeAccount;
 import io.tallyhall.ledger.claims.Ask;
@@ -29,10 +28,6 @@ import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.WalletMark;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -56,7 +51,7 @@ public final class SoleLedger {
   private final Position home;
   private final String workspace;
   private final Calendar calendar;
-  private final Set<Long> passedDueMs = new TreeSet<>();
+  private boolean hasPassedADueEvent;
   private long keys;
 
   /**
@@ -85,9 +80,9 @@ public final class SoleLedger {
     return Math.min(account().wallets().dueAtMs(), olderCreditDueAtMs());
   }
 
-  /** The instants of {@link #dueAtMs} that have come. */
-  public Set<Long> passedDueMs() {
-    return passedDueMs;
+  /** Whether an instant of {@link #dueAtMs} has come. */
+  public boolean hasPassedADueEvent() {
+    return hasPassedADueEvent;
   }
 
   private long olderCreditDueAtMs() {
@@ -100,9 +95,7 @@ public final class SoleLedger {
   /** Applies all that comes due until then, each at its own instant. */
   public void advanceTo(long timeMs) {
     while (true) {
-      if (dueAtMs() <= ledger.timeMs()) {
-        passedDueMs.add(ledger.timeMs());
-      }
+      hasPassedADueEvent |= dueAtMs() <= ledger.timeMs();
       settleCredit();
       advanceWallets();
       long lookMs = account().hasAlerts() ? AlertRules.nextLookMs(account()) : Answer.NEVER;
@@ -180,7 +173,7 @@ public final class SoleLedger {
     LimitSet before = account().limitSet();
     Limit known = before.find(terms.name(), terms.spec());
     if (known == null) {
-      // At this guess of its time, subjects' counters have left its calendar. They are not here.
+      // At this time, subjects' counters have left its calendar. They are not here.
       delete(terms.name());
       return;
     }
@@ -243,7 +236,7 @@ public final class SoleLedger {
     }
   }
 
-  public boolean hasWallet(int limit) {
+  private boolean hasWallet(int limit) {
     return account().limitSet().walletOf(limit) != null;
   }
 
@@ -364,36 +357,6 @@ public final class SoleLedger {
     return account().hasPeriod(limit, timeMs)
         ? UsageRows.standing(account(), account().budgetAt(limit, timeMs), pool.counters())
         : new Standing(pool.pool().cap(), 0, 0, 0);
-  }
-
-  /** By key, what is left of that name's grants. The plain ones count as one. */
-  public Map<String, Long> balances(String name) {
-    Map<String, Long> left = new TreeMap<>();
-    WalletKeeper.all(ledger.accounts().edit(account()), ledger.timeMs())
-        .forEach(WalletKeeper::countOpenSpan);
-    account().wallets().of(name).stream()
-        .flatMap(wallet -> wallet.balances().stream())
-        .forEach(
-            it ->
-                left.merge(
-                    it.grant().expiresAtMs() == null ? "" : it.grant().key(),
-                    it.left(),
-                    Long::sum));
-    for (CreditPools.Place place : account().credits().withGrants(name)) {
-      Period period = place.allotment().period();
-      if (place.credits().shares() > 0
-          || (place.limit().live() && period.contains(ledger.timeMs()))) {
-        place.spending(standing(place.limit().id(), period.middleMs()).used()).left().stream()
-            .filter(credit -> credit.share() > 0)
-            .forEach(
-                credit ->
-                    left.merge(
-                        place.credits().get(credit.key()) == null ? "" : credit.key(),
-                        credit.share(),
-                        Long::sum));
-      }
-    }
-    return left;
   }
 
   private Cost costOn(int limit, long amount) {

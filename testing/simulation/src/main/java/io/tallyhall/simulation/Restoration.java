@@ -229,6 +229,11 @@ final class Restoration {
     if (options.guesses() == requireNonNull(result).undetermined().isEmpty()) {
       throw new Violation("restore", "it must refuse exactly when a period is undetermined");
     }
+    // Only a wrong clock can date a grant beside its limit.
+    if (requireNonNull(result).leftOut().stream()
+        .anyMatch(it -> !it.reason().startsWith("the grant met no limit"))) {
+      throw new Violation("restore", "it left out " + result.leftOut());
+    }
     Restore.Result told = requireNonNullElse(input.first(), requireNonNull(result));
     complete("asking for restored keys", each -> each.checkKeysAndLimits(told));
     checkLostHolds(told);

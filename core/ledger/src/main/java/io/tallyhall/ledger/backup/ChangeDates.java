@@ -23,8 +23,7 @@ record ChangeDates(MergeInput input, MergedBudgets budgets, List<WorkLine> toBil
    * The undated PUTs that change something, and a DELETE of each live limit that they leave out.
    * Each may have been made at any time since the backup and its name's {@code dated} changes.
    */
-  List<TimedChange> ofUndated(
-      List<ChangeLine> log, List<TimedChange> dated, Doubts doubts, MergeReport report) {
+  List<TimedChange> ofUndated(List<ChangeLine> log, List<TimedChange> dated, Doubts doubts) {
     List<ChangeLine> rows = log.stream().filter(line -> !line.isDated()).toList();
     if (rows.isEmpty()) {
       return List.of();
@@ -37,7 +36,7 @@ record ChangeDates(MergeInput input, MergedBudgets budgets, List<WorkLine> toBil
       }
       if (!each.defined()) {
         // The real history reports what is wrong.
-        new MergeReport().attempt("", () -> trial.make(each, true));
+        new Doubts().attempt("", () -> trial.make(each, true));
       }
     }
     LimitSet before = trial.latest();
@@ -45,7 +44,7 @@ record ChangeDates(MergeInput input, MergedBudgets budgets, List<WorkLine> toBil
     for (ChangeLine row : rows) {
       long fromMs = lastMs.getOrDefault(row.name(), budgets.imagedAtMs());
       if (row.request() instanceof Request.PutLimit put && !row.leaves(before.live(row.name()))) {
-        report.attempt(row.place(), () -> changes.add(timed(row, of(put, before, fromMs), fromMs)));
+        doubts.attempt(row.place(), () -> changes.add(timed(row, of(put, before, fromMs), fromMs)));
       }
     }
     for (Limit gone : before.live()) {

@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentAtMs when it was first sent
  * @param timeMs when it was answered; {@link #UNDATED} for one that only says how a limit ended
  * @param version that a PUT or DELETE gave the limit; 0 if its answer was not logged
- * @param periodStartMs from a grant's answer, or from the row that has the {@code periodLimit}
- * @param periodLimit the current period's limit once a PUT was answered, if that was read
- * @param periodUsed from the same row
+ * @param periodStartMs from a grant's answer
  * @param byClustersClock whether the cluster made it unasked, so that its times have no clock error
  */
 public record ChangeLine(
@@ -28,8 +26,6 @@ public record ChangeLine(
     long timeMs,
     long version,
     @Nullable Long periodStartMs,
-    @Nullable Long periodLimit,
-    @Nullable Long periodUsed,
     boolean byClustersClock)
     implements LoggedChange.Timed {
   private static final long UNDATED = 0;
@@ -43,10 +39,8 @@ public record ChangeLine(
       long sentAtMs,
       long timeMs,
       long version,
-      @Nullable Long periodStartMs,
-      @Nullable Long periodLimit,
-      @Nullable Long periodUsed) {
-    this(place, request, sentAtMs, timeMs, version, periodStartMs, periodLimit, periodUsed, false);
+      @Nullable Long periodStartMs) {
+    this(place, request, sentAtMs, timeMs, version, periodStartMs, false);
   }
 
   /** One that was answered at once. */
@@ -56,7 +50,7 @@ public record ChangeLine(
       long timeMs,
       long version,
       @Nullable Long periodStartMs) {
-    this(place, request, timeMs, timeMs, version, periodStartMs, null, null);
+    this(place, request, timeMs, timeMs, version, periodStartMs);
   }
 
   public static ChangeLine undated(String place, Request.LimitChange change) {
@@ -70,8 +64,7 @@ public record ChangeLine(
   @Override
   public void write(ByteWriter out) {
     out.string(request.workspace()).string(name()).varint(sentAtMs).varint(timeMs).varint(version);
-    out.fixed64(PastChange.idOf(request)).varint(periodLimit == null ? 0 : periodLimit + 1);
-    out.varint(periodUsed == null ? 0 : periodUsed + 1);
+    out.fixed64(PastChange.idOf(request));
     long startMs = periodStartMs == null ? timeMs : periodStartMs;
     switch (request) {
       case Request.PutLimit put -> put.spec().write(out.u8(0).varint(put.size()).varint(startMs));
@@ -112,16 +105,7 @@ public record ChangeLine(
   }
 
   ChangeLine asking(Request.PutLimit put) {
-    return new ChangeLine(
-        place,
-        put,
-        sentAtMs,
-        timeMs,
-        version,
-        periodStartMs,
-        periodLimit,
-        periodUsed,
-        byClustersClock);
+    return new ChangeLine(place, put, sentAtMs, timeMs, version, periodStartMs, byClustersClock);
   }
 
   /** This line, for a change that the other's call may have made. */
@@ -133,8 +117,6 @@ public record ChangeLine(
         timeMs,
         version,
         periodStartMs != null || !isGrant() ? periodStartMs : other.periodStartMs,
-        periodLimit,
-        periodUsed,
         byClustersClock && other.byClustersClock);
   }
 

@@ -45,13 +45,13 @@ final class ChangeReplay {
   void replay(List<LoggedChange> log, MissingChanges.Clocks clocks, ChangeDates dates) {
     List<ChangeLine> lines =
         log.stream().filter(ChangeLine.class::isInstance).map(ChangeLine.class::cast).toList();
-    MissingChanges sorted = MissingChanges.of(lines, budgets, keys, clocks, doubts, report);
+    MissingChanges sorted = MissingChanges.of(lines, budgets, keys, clocks, doubts);
     List<TimedChange> missing = new ArrayList<>(sorted.missing);
-    missing.addAll(dates.ofUndated(lines, sorted.missing, doubts, report));
+    missing.addAll(dates.ofUndated(lines, sorted.missing, doubts));
     missing.sort(Comparator.comparingLong(TimedChange::atMs));
     sorted.present.forEach(each -> history.noteImaged(each, budgets.homes().isSplit()));
     missing.forEach(
-        each -> report.attempt(each.line().place(), () -> define(each, sorted.present)));
+        each -> doubts.attempt(each.line().place(), () -> define(each, sorted.present)));
     Stream.of(sorted.superseded, sorted.present, sorted.oldGrants)
         .flatMap(List::stream)
         .forEach(each -> keys.addUnlessKnown(each, history.latest(), budgets.homes().changes()));
@@ -60,9 +60,7 @@ final class ChangeReplay {
         budgets.periods().fix(known.name(), known.period(), budgets.homes().timeMs());
       }
     }
-    Stream.concat(sorted.superseded.stream(), sorted.present.stream())
-        .forEach(budgets.events()::noteImaged);
-    made.forEach(each -> report.attempt(each.change.line().place(), () -> apply(each)));
+    made.forEach(each -> doubts.attempt(each.change.line().place(), () -> apply(each)));
     report.changes += made.size();
   }
 

@@ -2,6 +2,7 @@ package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.SoleLedger;
+import io.tallyhall.ledger.limits.Period;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,19 +16,15 @@ final class Event {
 
   enum Kind {
     RAISES,
+    GRANTS,
     CUTS,
     TAKES_BACK,
     /** It puts, replaces or deletes limits, so no work on them can be on its other side. */
     SWITCHES,
-    REFUNDS
+    REFUNDS,
+    /** The cluster took up format 7 or a later one. */
+    UPGRADES
   }
-
-  /**
-   * A row of usage that was read just after the event.
-   *
-   * @param used null if that was not logged
-   */
-  record Reading(MergedBudget budget, long limit, @Nullable Long used) {}
 
   /** Gives the answer, if the event has one that can be a refusal or an amount. */
   interface Action {
@@ -41,13 +38,12 @@ final class Event {
   long atMs;
   long fromMs;
   long throughMs;
-  @Nullable Reading reading;
 
   /** The id of the limit that it puts. */
   @Nullable Integer limit;
 
-  /** The period whose usage it takes over. */
-  @Nullable MergedBudget predecessor;
+  /** Whether that limit goes on spending the size of another. */
+  boolean takesOver;
 
   Event(Kind kind, String place, String name, long atMs, Action action) {
     this.kind = kind;
@@ -85,16 +81,7 @@ final class Event {
     return name.equals(limit) || name.equals(EVERY_NAME);
   }
 
-  /** What would settle a bill that depends on the usage at this event; null if none can. */
-  @Nullable String lacking() {
-    if (kind == Kind.CUTS) {
-      return "the period_limit of %s with its period_start and period_used, and each shortfall: work near that cut may be usage or overage"
-          .formatted(place);
-    } else if (predecessor != null) {
-      return "the usage just after %s, which took over what was used and held".formatted(place);
-    }
-    return kind == Kind.TAKES_BACK || name.equals(EVERY_NAME)
-        ? "how much had been used at " + place
-        : null;
+  boolean mayLieIn(Period period) {
+    return fromMs < period.endMs() && period.startMs() <= throughMs;
   }
 }

@@ -10,7 +10,6 @@ import io.tallyhall.ledger.SoleLedger;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
-import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +31,6 @@ final class Events {
 
   /** By PUT, the limit whose size it went on spending. */
   private final Map<ChangeLine, LimitSpec> predecessors = new HashMap<>();
-
-  /** The logged PUTs that home's image has. */
-  private final List<ChangeLine> imagedPuts = new ArrayList<>();
 
   /** The names that a logged change resizes between home's image and a holder's. */
   private final Set<String> resizedByTheLog = new HashSet<>();
@@ -49,9 +46,18 @@ final class Events {
 
   boolean cuts(MergedBudget budget) {
     return events.stream()
+        .filter(it -> it.isAbout(budget.name) && budget.period.contains(it.atMs))
         .anyMatch(
             it ->
-                it.isAbout(budget.name) && it.lacking() != null && budget.period.contains(it.atMs));
+                it.kind == Event.Kind.CUTS
+                    || it.kind == Event.Kind.TAKES_BACK
+                    || it.takesOver
+                    || it.name.equals(Event.EVERY_NAME));
+  }
+
+  /** Whether any changes a limit of that name. */
+  boolean change(String name) {
+    return events.stream().anyMatch(it -> it.name.equals(name) && it.kind != Event.Kind.REFUNDS);
   }
 
   void notePredecessor(ChangeLine put, LimitSpec old) {
@@ -60,12 +66,6 @@ final class Events {
 
   @Nullable LimitSpec predecessorOf(ChangeLine put) {
     return predecessors.get(put);
-  }
-
-  void noteImaged(TimedChange change) {
-    if (change.line().request() instanceof Request.PutLimit) {
-      imagedPuts.add(change.line());
-    }
   }
 
   /** {@code live} is the limit that its name had before. */
@@ -83,11 +83,7 @@ final class Events {
     // A gap has the size of the period before it.
     MergedBudget budget = budgets.periods().at(limit.id(), event.atMs);
     event.limit = limit.id();
-    event.reading = readingOf(change.line(), budget);
-    Limit old = predecessor == null ? null : budgets.limitSet().find(put.name(), predecessor);
-    if (old != null && budget.keepsWork()) {
-      event.predecessor = budgets.periods().at(old.id(), event.atMs);
-    }
+    event.takesOver = predecessor != null && budget.keepsWork();
     if (change.defined()) {
       resizedByTheLog.add(put.name());
     }
@@ -113,7 +109,7 @@ final class Events {
     if (untilMs <= budgets.startMs()) {
       return;
     }
-    Event event = add(Event.Kind.RAISES, change, ledger -> ledger.grant(grant));
+    Event event = add(Event.Kind.GRANTS, change, ledger -> ledger.grant(grant));
     event.confinedTo(budget.period.isEndless() ? 0 : budget.period.startMs(), untilMs - 1);
     if (change.defined()
         || live == null
@@ -174,30 +170,13 @@ final class Events {
         .filter(ms -> ms > budgets.startMs() && ms != Answer.NEVER);
   }
 
-  /** Null if it may have been read in a later period, whose limit is just the size. */
-  private static Event.@Nullable Reading readingOf(ChangeLine put, MergedBudget budget) {
-    Long startMs = put.periodStartMs();
-    Long limit = put.periodLimit();
-    Period period = budget.period;
-    if (limit == null || !budget.keepsWork()) {
-      return null;
-    }
-    boolean isOfPeriod =
-        startMs == null
-            ? limit != ((Request.PutLimit) put.request()).size()
-            : Math.abs(startMs - period.startMs()) < period.middleMs() - period.startMs();
-    return isOfPeriod || period.isEndless()
-        ? new Event.Reading(budget, limit, put.periodUsed())
-        : null;
-  }
-
   /** Once all changes and work are in. */
   void finish(List<LoggedChange> log, MergeInput input, long restoredAtMs) {
     if (!budgets.homes().isLost()) {
       addChangesThatHomeLacks();
       budgets.periods().all().stream()
           .filter(budgets::isCutDuringTheBackup)
-          .forEach(it -> addCut(it, input.timeMs(), input.clockErrorMs()));
+          .forEach(it -> addCut(it, input.timeMs()));
     }
     // The image has the earlier ones, or an earlier restore has made or undone them.
     long sinceMs =
@@ -225,7 +204,7 @@ final class Events {
       Event.Action upgrade = Event.unanswered(ledger -> ledger.enter(budgets.formats().at(timeMs)));
       if (timeMs <= input.timeMs()) {
         events.addFirst(
-            new Event(Event.Kind.RAISES, "the upgrade", Event.EVERY_NAME, timeMs, upgrade));
+            new Event(Event.Kind.UPGRADES, "the upgrade", Event.EVERY_NAME, timeMs, upgrade));
       }
     }
     events.forEach(this::putBeforeItsWork);
@@ -235,10 +214,32 @@ final class Events {
       event.confinedTo(budgets.startMs() + 1, Math.max(event.atMs, input.timeMs() + 1));
       if (event.kind == Event.Kind.SWITCHES) {
         NavigableSet<Long> timesMs =
-            workTimes.computeIfAbsent(event.name, _ -> timesOfWorkAt(event));
+            workTimes.computeIfAbsent(event.name, _ -> timesOfWorkAt(event, _ -> true));
         event.confinedTo(
             requireNonNullElse(timesMs.lower(event.atMs), 0L) + 1,
             requireNonNullElse(timesMs.ceiling(event.atMs), Answer.NEVER));
+      }
+    }
+    giveRoomToRacingWork();
+    events.sort(Comparator.comparingLong(event -> event.atMs));
+  }
+
+  /** Allowed work had room, so a raise that it raced goes before it, and a cut after it. */
+  private void giveRoomToRacingWork() {
+    List<Event> changes = events.stream().filter(it -> it.kind != Event.Kind.REFUNDS).toList();
+    Map<String, NavigableSet<Long>> allowedMs = new HashMap<>();
+    for (int i = 0; i < changes.size(); i++) {
+      Event event = changes.get(i);
+      NavigableSet<Long> timesMs =
+          allowedMs.computeIfAbsent(event.name, _ -> timesOfWorkAt(event, it -> it.fitted() > 0));
+      if (event.kind == Event.Kind.RAISES || event.kind == Event.Kind.GRANTS) {
+        long fromMs = Math.max(event.fromMs, i == 0 ? 0 : changes.get(i - 1).atMs);
+        event.atMs = Math.min(event.atMs, requireNonNullElse(timesMs.ceiling(fromMs), event.atMs));
+      } else if (event.kind == Event.Kind.CUTS) {
+        long throughMs =
+            Math.min(
+                event.throughMs, i + 1 == changes.size() ? Answer.NEVER : changes.get(i + 1).atMs);
+        event.atMs = Math.max(event.atMs, requireNonNullElse(timesMs.lower(throughMs), 0L) + 1);
       }
     }
   }
@@ -259,10 +260,11 @@ final class Events {
     }
   }
 
-  private NavigableSet<Long> timesOfWorkAt(Event event) {
+  private NavigableSet<Long> timesOfWorkAt(Event event, Predicate<Work> among) {
     return budgets.periods().all().stream()
         .filter(budget -> event.isAbout(budget.name))
         .flatMap(budget -> budget.works().stream())
+        .filter(among)
         .map(Work::timeMs)
         .collect(Collectors.toCollection(TreeSet::new));
   }
@@ -290,7 +292,7 @@ final class Events {
   }
 
   /** Holders may have admitted work until they heard of it. */
-  private void addCut(MergedBudget budget, long endMs, long clockErrorMs) {
+  private void addCut(MergedBudget budget, long endMs) {
     long throughMs =
         events.stream()
             .filter(it -> it.isAbout(budget.name))
@@ -304,18 +306,6 @@ final class Events {
             budget.name,
             pool.isBeingCut() ? throughMs : budgets.startMs(),
             Event.unanswered(ledger -> ledger.cut(budget.limit, budget.period.middleMs())));
-    Limit limit = budgets.homes().limits().limit(budget.limit);
-    for (ChangeLine put : imagedPuts) {
-      Event.Reading read = readingOf(put, budget);
-      if (put.name().equals(budget.name)
-          && put.leaves(limit)
-          && put.sentAtMs() <= cut.atMs + clockErrorMs
-          && read != null) {
-        // Home's image may have later grants too.
-        cut.reading =
-            new Event.Reading(budget, Math.max(read.limit(), pool.capOncePaid()), read.used());
-      }
-    }
     events.addFirst(cut.between(budgets.startMs(), cut.atMs));
   }
 

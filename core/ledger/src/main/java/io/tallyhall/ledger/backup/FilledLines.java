@@ -69,7 +69,7 @@ final class FilledLines {
       }
       if (isLater && !line.isGrant()) {
         // The real replay reports what is wrong with a line.
-        new MergeReport()
+        new Doubts()
             .attempt(
                 "",
                 () ->

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /** The old cluster's format at each instant, which chose the rules for each call. */
 final class Formats {
-  static final int NEWEST = 7;
+  static final int NEWEST = 8;
 
   /** For a bill or an id that depends on an upgrade which may have followed the backup. */
   static final String LACKING =
@@ -22,11 +22,15 @@ final class Formats {
     since.put(Long.MIN_VALUE, imaged);
     lines.stream()
         .filter(it -> it.format() > imaged)
-        .forEach(it -> since.put(it.timeMs(), it.format()));
-    isKnown = imaged == NEWEST || !lines.isEmpty();
+        .forEach(it -> since.merge(it.timeMs(), it.format(), Math::max));
+    // A line for a later format does not say when format 7 came.
+    isKnown =
+        imaged >= 7
+            || lines.stream().anyMatch(it -> it.format() == 7)
+            || (!lines.isEmpty() && at(Long.MAX_VALUE) < 7);
   }
 
-  /** If not, the backup's format is taken to have lasted. */
+  /** Whether it is known when format 7 came. If not, the backup's is taken to have lasted. */
   boolean areKnown() {
     return isKnown;
   }

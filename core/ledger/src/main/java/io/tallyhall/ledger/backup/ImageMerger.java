@@ -18,7 +18,6 @@ import io.tallyhall.ledger.budget.AbsorbedHolders;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.WholeAccount;
 import io.tallyhall.ledger.limits.LimitSet;
-import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +53,7 @@ public final class ImageMerger {
   }
 
   private final MergeInput input;
+  private final Map<String, Fallback> fallbacks;
   private final MergeReport report = new MergeReport();
   private final Map<String, List<LoggedChange>> changes = new HashMap<>();
 
@@ -83,9 +84,13 @@ public final class ImageMerger {
   private @Nullable PlanHistory plans;
   private @Nullable Bounds current;
 
-  public ImageMerger(MergeInput input) {
+  /**
+   * @param fallbacks the {@link MergeReport#failures} of earlier merges of the same input
+   */
+  public ImageMerger(MergeInput input, Map<String, Fallback> fallbacks) {
+    this.fallbacks = fallbacks;
     this.input = input;
-    evidence = new FormatEvidence(input.changes(), report);
+    evidence = new FormatEvidence(input.changes());
     lostKeys = new ArrayList<>(input.lostKeys());
     forgottenThroughMs = input.forgottenThroughMs();
     for (LoggedChange change : input.changes()) {
@@ -152,10 +157,9 @@ public final class ImageMerger {
     Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
     if (!used.last().equals(used.last().lastOfWorkspace())) {
       for (Account account : image.accounts().sharingHash(used.last())) {
-        if (account.isHome()
-            && used.contains(account.first())
-            && isOfThePresentLife(account, image)) {
-          workspace(account.name()).addLaterLimits(account, image.timeMs());
+        if (account.isHome() && used.contains(account.first())) {
+          open(account, image.timeMs());
+          forItsPresentLife(account, it -> it.addLaterLimits(account, image.timeMs()));
         }
       }
     }
@@ -185,7 +189,14 @@ public final class ImageMerger {
     noteKeysCountedEarlier(bounds, 0);
     for (Set<String> names : named.subMap(bounds.first(), true, bounds.last(), true).values()) {
       homeless.addAll(names);
-      evidence.noteLostHome();
+      if (!evidence.reachesBeforeTheImages()) {
+        names.forEach(
+            name ->
+                report.nameWhole(
+                    name,
+                    0,
+                    "a format line, to tell by which rules its lost range decided the logged calls"));
+      }
     }
     return finishUpTo(bounds);
   }
@@ -248,39 +259,31 @@ public final class ImageMerger {
     for (Account account : image.accounts().sharingHash(used.first())) {
       StoredVerdicts homes = verdicts.get(account.name());
       if (homes != null && used.contains(account.first())) {
-        homes.copyInto(image, account);
-        copied.forEach(workspace(account.name())::add);
+        contain(
+            account.name(),
+            () -> {
+              homes.copyInto(image, account);
+              copied.forEach(workspace(account.name())::add);
+            });
         copied.clear();
       }
     }
   }
 
   private void addAccountsAndHolds(Ledger image, Bounds used, boolean handedOver) {
-    Map<Position, WorkspaceMerger> bySlot = new HashMap<>();
-    Set<Position> purged = new HashSet<>();
+    Map<Position, Account> bySlot = new HashMap<>();
     image
         .accounts()
         .scan(
             used.first(),
             account -> {
               boolean within = Bounds.ofWorkspace(account.slot()).overlaps(used);
-              if (within && isOfThePresentLife(account, image)) {
-                WorkspaceMerger workspace = workspace(account.name());
-                replaceLostHome(workspace);
-                // An image from before a split may be used twice, but its counters count once.
-                boolean counts = used.contains(account.first()) && !isCountedAtHome(account);
-                workspace.add(account, counts, image.timeMs());
-                if (counts) {
-                  workspace.history.add(image.histories().snapshot(account));
-                }
-                bySlot.put(account.slot(), workspace);
-                if (counts && account.isHome() && account.isShared()) {
-                  verdicts.put(account.name(), new StoredVerdicts(image, account));
-                  absorbed.put(account.name(), account.absorbed());
-                }
-              } else if (within && begunAgain.contains(account.name())) {
-                purged.add(account.slot());
-                if (account.isHome()) {
+              if (within) {
+                bySlot.put(account.slot(), account);
+                open(account, image.timeMs());
+                forItsPresentLife(
+                    account, workspace -> addAccount(workspace, account, image, used));
+                if (begunAgain.contains(account.name()) && account.isHome()) {
                   image.purgedPeriods().note(account, input.timeMs());
                 }
               }
@@ -292,12 +295,28 @@ public final class ImageMerger {
             used.first(),
             hold -> {
               boolean within = used.contains(hold.position());
-              Position slot = new Position(hold.position().workspace(), 0, hold.rank());
-              if (within && !purged.contains(slot)) {
-                requireNonNull(bySlot.get(slot)).add(hold, image.timeMs(), handedOver);
+              if (within) {
+                Position slot = new Position(hold.position().workspace(), 0, hold.rank());
+                forItsPresentLife(
+                    requireNonNull(bySlot.get(slot)),
+                    it -> it.add(hold, image.timeMs(), handedOver));
               }
               return within;
             });
+  }
+
+  private void addAccount(WorkspaceMerger workspace, Account account, Ledger image, Bounds used) {
+    replaceLostHome(workspace);
+    // An image from before a split may be used twice, but its counters count once.
+    boolean counts = used.contains(account.first()) && !isCountedAtHome(account);
+    workspace.add(account, counts, image.timeMs());
+    if (counts) {
+      workspace.history.add(image.histories().snapshot(account));
+    }
+    if (counts && account.isHome() && account.isShared()) {
+      verdicts.put(account.name(), new StoredVerdicts(image, account));
+      absorbed.put(account.name(), account.absorbed());
+    }
   }
 
   /**
@@ -323,12 +342,13 @@ public final class ImageMerger {
                   byHash.computeIfAbsent(
                       row.position().workspace(),
                       _ -> image.accounts().sharingHash(row.position()));
-              if (within
-                  && Subjects.limitsOf(row, image) != null
-                  && isOfThePresentLife(accounts.get(row.rank()), image)) {
-                MergedSubjects subjects = workspace(accounts.get(row.rank()).name()).subjects;
-                Optional.ofNullable(subjects.add(row, accounts.size() > 1, image.timeMs()))
-                    .ifPresent(unchanged::add);
+              if (within && Subjects.limitsOf(row, image) != null) {
+                forItsPresentLife(
+                    accounts.get(row.rank()),
+                    it ->
+                        Optional.ofNullable(
+                                it.subjects.add(row, accounts.size() > 1, image.timeMs()))
+                            .ifPresent(unchanged::add));
               }
               return within;
             });
@@ -337,7 +357,7 @@ public final class ImageMerger {
 
   private List<RestoreItem> finishUpTo(Bounds used) {
     for (Set<String> names : named.subMap(used.first(), true, used.last(), true).values()) {
-      names.forEach(this::workspace);
+      names.forEach(name -> contain(name, () -> workspace(name)));
     }
     List<RestoreItem> items = new ArrayList<>();
     plans =
@@ -360,14 +380,15 @@ public final class ImageMerger {
                 .mapToLong(Behind::timeMs)
                 .min()
                 .orElse(Long.MAX_VALUE);
-        items.addAll(
-            workspace.finish(
-                plans,
-                new KeyGaps(forgottenThroughMs, lostKeys, imageTimes, restoredAtMs),
-                unsureSinceMs));
-        if (unsureSinceMs == Long.MAX_VALUE && homeIsOlderThanAHolder(bounds)) {
-          workspace.nameWindowsAsUnsure();
-        }
+        var gaps = new KeyGaps(forgottenThroughMs, lostKeys, imageTimes, restoredAtMs);
+        contain(
+            name,
+            () -> {
+              items.addAll(workspace.finish(requireNonNull(plans), gaps, unsureSinceMs));
+              if (unsureSinceMs == Long.MAX_VALUE && homeIsOlderThanAHolder(bounds)) {
+                workspace.nameWindowsAsUnsure();
+              }
+            });
       }
     }
     return items;
@@ -385,12 +406,41 @@ public final class ImageMerger {
     return changes.computeIfAbsent(workspace, _ -> new ArrayList<>());
   }
 
-  private boolean isOfThePresentLife(Account account, Ledger image) {
-    if (!account.hasHadLimits()) {
-      return false;
+  /** Whatever one workspace's step throws, the others go on. */
+  private void contain(String name, Runnable step) {
+    Fallback fallback = fallbacks.get(name);
+    if (fallback != null) {
+      report.leaveOut(
+          name, fallback.lacking().description, "restoring it failed with " + fallback.cause());
     }
-    open.computeIfAbsent(account.name(), name -> begin(name, account.limitSet(), image.timeMs()));
-    return !begunAgain.contains(account.name());
+    if (report.failures.containsKey(name)
+        || (fallback != null && fallback.lacking() == Fallback.Lacking.EVERYTHING)) {
+      return;
+    }
+    try {
+      step.run();
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      report.failures.put(name, fallback == null ? Fallback.after(e) : fallback.next());
+    }
+  }
+
+  /** The first account of a workspace tells whether the images are of its present life. */
+  private void open(Account account, long imageMs) {
+    if (account.hasHadLimits()) {
+      contain(
+          account.name(),
+          () ->
+              open.computeIfAbsent(
+                  account.name(), name -> begin(name, account.limitSet(), imageMs)));
+    }
+  }
+
+  /** Passes over an account that is blank, or from before a purge. */
+  private void forItsPresentLife(Account account, Consumer<WorkspaceMerger> step) {
+    WorkspaceMerger workspace = open.get(account.name());
+    if (workspace != null && account.hasHadLimits() && !begunAgain.contains(account.name())) {
+      contain(account.name(), () -> step.accept(workspace));
+    }
   }
 
   private WorkspaceMerger workspace(String name) {
@@ -400,6 +450,15 @@ public final class ImageMerger {
 
   /** With the lines of its present life. */
   private WorkspaceMerger begin(String name, LimitSet imaged, long imageMs) {
+    Fallback fallback = fallbacks.get(name);
+    if (fallback != null) {
+      var bare =
+          new WorkspaceMerger(name, input.withoutLogs(), List.of(), report, evidence.formats());
+      if (fallback.lacking() == Fallback.Lacking.CREDIT) {
+        bare.leaveOutCredit();
+      }
+      return bare;
+    }
     List<LoggedChange> log = changes.getOrDefault(name, List.of());
     long[] workMs =
         Stream.concat(input.work().billsOf(name).stream(), input.work().releasesOf(name).stream())
@@ -407,12 +466,10 @@ public final class ImageMerger {
             .toArray();
     PurgedLife purged = PurgedLife.of(imaged, imageMs, log, workMs);
     if (purged.isInDoubt()) {
-      report.undetermined.add(
-          new MergeReport.Undetermined(
-              name,
-              "every limit",
-              new Period(imageMs, Doubts.FROM_THEN_ON),
-              "a version that tells whether its purge had ended before it was put again"));
+      report.nameWhole(
+          name,
+          imageMs,
+          "a version that tells whether its purge had ended before it was put again");
     }
     if (purged.hasTheImage()) {
       begunAgain.add(name);
@@ -421,6 +478,7 @@ public final class ImageMerger {
       report.count(MergeReport.Fate.OLDER_THAN_KEYS);
     }
     List<LoggedChange> present = log.stream().filter(line -> !purged.has(line)).toList();
+    input.work().forgetRecords(name, present, purged);
     return new WorkspaceMerger(name, input, present, report, evidence.formats());
   }
 }

@@ -26,6 +26,7 @@ final class ImagedHomes {
 
   private long firstTimeMs = Long.MIN_VALUE;
   private long timeMs = Long.MIN_VALUE;
+  private boolean lacksCredit;
 
   void add(Account home, long imageTimeMs) {
     firstTimeMs = homes.isEmpty() ? imageTimeMs : firstTimeMs;
@@ -33,8 +34,18 @@ final class ImagedHomes {
     timeMs = imageTimeMs;
   }
 
-  @Nullable Account last() {
-    return homes.isEmpty() ? null : homes.getFirst();
+  /** The image whose wallets and alerts are restored, if any are. */
+  @Nullable Account withCredit() {
+    return homes.isEmpty() || lacksCredit ? null : homes.getFirst();
+  }
+
+  void leaveOutCredit() {
+    lacksCredit = true;
+  }
+
+  /** Whether a wallet sets the caps of a limit of that name. */
+  boolean hasWallet(String name) {
+    return limits().namesakes(name).stream().anyMatch(it -> limits().walletOf(it.id()) != null);
   }
 
   LimitSet limits() {

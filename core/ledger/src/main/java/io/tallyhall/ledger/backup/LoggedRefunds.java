@@ -83,7 +83,7 @@ final class LoggedRefunds {
 
   void count(MergeReport report) {
     for (WorkLine line : lines) {
-      report.attempt(line.place(), () -> report.count(count(line)));
+      biller.doubts().attempt(line.place(), () -> report.count(count(line)));
     }
   }
 

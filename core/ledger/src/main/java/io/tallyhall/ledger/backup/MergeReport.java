@@ -1,6 +1,5 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -9,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** What merging a backup's images and the callers' work came to. */
 public final class MergeReport {
@@ -40,21 +38,33 @@ public final class MergeReport {
   /** One period, or a span of them, whose bill is a guess for want of {@code missing}. */
   public record Undetermined(String workspace, String limit, Period period, String missing) {}
 
+  /** A line, or a part of a workspace, that is not restored. */
+  public record LeftOut(String workspace, String what, String reason) {}
+
+  static final String EVERY_LIMIT = "every limit";
+
   final Set<Undetermined> undetermined = new LinkedHashSet<>();
-  private final List<String> problems = new ArrayList<>();
+  private final Set<LeftOut> leftOut = new LinkedHashSet<>();
+  final Map<String, Fallback> failures = new LinkedHashMap<>();
   final List<Unsure> unsure = new ArrayList<>();
   final List<Overage> overages = new ArrayList<>();
-  final Map<String, Bills> bills = new LinkedHashMap<>();
-  Predicate<String> keepsBillsOf = _ -> false;
   int endedHolds;
   int lostHolds;
   int changes;
 
   private final Map<Fate, Integer> fates = new EnumMap<>(Fate.class);
 
-  /** Why lines cannot be billed. If there are any, the items must not be loaded. */
-  public List<String> problems() {
-    return List.copyOf(problems);
+  /**
+   * By workspace, what to leave out of it in the next merge, since this one threw. If there are
+   * any, the items must not be loaded.
+   */
+  public Map<String, Fallback> failures() {
+    return Map.copyOf(failures);
+  }
+
+  /** The workspace of each is among the {@link #undetermined} too. */
+  public List<LeftOut> leftOut() {
+    return List.copyOf(leftOut);
   }
 
   public List<Undetermined> undetermined() {
@@ -88,16 +98,14 @@ public final class MergeReport {
     return fates.getOrDefault(fate, 0);
   }
 
-  void refuse(String place, String problem) {
-    problems.add(place + ": " + problem);
+  void leaveOut(String workspace, String what, String reason) {
+    leftOut.add(new LeftOut(workspace, what, reason));
+    nameWhole(workspace, 0, "what is listed as left out");
   }
 
-  void attempt(String place, Runnable step) {
-    try {
-      step.run();
-    } catch (InvalidRequestException e) {
-      refuse(place, String.valueOf(e.getMessage()));
-    }
+  void nameWhole(String workspace, long fromMs, String missing) {
+    undetermined.add(
+        new Undetermined(workspace, EVERY_LIMIT, new Period(fromMs, Doubts.FROM_THEN_ON), missing));
   }
 
   void count(Fate fate) {

@@ -29,11 +29,8 @@ final class MergedAccount {
   /** The calls that are open then, each with what it holds. */
   final List<Call> holds = new ArrayList<>();
 
-  /** The others. */
-  final List<Call> ended = new ArrayList<>();
-
   private final WholeAccount whole;
-  private final Guess guess;
+
   private final ObjLongConsumer<Call> fitted;
 
   /**
@@ -41,14 +38,10 @@ final class MergedAccount {
    * @param fitted is told how much fitted of each that has ended
    */
   MergedAccount(
-      String workspace,
-      MergedBudgets budgets,
-      List<Call> earlier,
-      Guess guess,
-      ObjLongConsumer<Call> fitted) {
-    this.guess = guess;
+      String workspace, MergedBudgets budgets, List<Call> earlier, ObjLongConsumer<Call> fitted) {
+
     this.fitted = fitted;
-    whole = new WholeAccount(workspace, budgets.limitsAtTheStart(), budgets.homes().last());
+    whole = new WholeAccount(workspace, budgets.limitsAtTheStart(), budgets.homes().withCredit());
     whole.keep(budgets.lags());
     Map<MergedBudget, List<Call>> byBudget =
         earlier.stream().collect(Collectors.groupingBy(Call::budget));
@@ -141,22 +134,17 @@ final class MergedAccount {
 
   /** The wallet knows how many of a closed span's holds are open, but not which. */
   private List<Call> stillOpen(Restatement.Closed span, List<Call> calls, List<Call> done) {
-    long sign = guess.holds().areBrief() ? -1 : 1;
+
     List<Work> likeliest =
         calls.stream()
             .map(Call::work)
-            .distinct()
             .filter(work -> work.hasUnknownSize() || work.size() <= span.held())
             .sorted(
                 Comparator.comparing((Work it) -> it.kind() != Work.Kind.OPEN_HOLD)
-                    .thenComparing(it -> guess.holds().areSmall() || !it.isImagedHold())
-                    .thenComparingLong(it -> sign * it.timeMs()))
+                    .thenComparing(it -> !it.isImagedHold())
+                    .thenComparingLong(it -> -it.timeMs()))
             .toList();
-    Set<Work> open =
-        new HashSet<>(
-            guess.holds().areSmall()
-                ? likeliest.stream().limit(span.holds()).toList()
-                : nearestTo(span, likeliest));
+    Set<Work> open = new HashSet<>(nearestTo(span, likeliest));
     for (Call call : calls) {
       if (!open.contains(call.work())) {
         done.add(call.endingAtOnce());
@@ -196,7 +184,6 @@ final class MergedAccount {
       unclaimed -= more;
       fitted.accept(call, budget.isSoft() ? call.amount() : call.fitted() + more);
     }
-    ended.addAll(done);
     return counted.used() + budget.unpaidSum(counted.overage(), sumOf(done, Call::amount));
   }
 
@@ -208,8 +195,7 @@ final class MergedAccount {
     List<Call> open = new ArrayList<>(wanted);
     open.sort(
         Comparator.comparing((Call it) -> it.work().kind() != Work.Kind.OPEN_HOLD)
-            .thenComparing(
-                it -> it.amount() == 0 && (guess.holds().areBrief() || !it.work().isImagedHold())));
+            .thenComparing(it -> it.amount() == 0));
     long left = room;
     long promised = sumOf(open, Call::leastSize);
     for (int i = 0; i < open.size(); i++) {

@@ -39,9 +39,6 @@ final class MergedBudget {
   /** Whether anything was counted in it by home's last image, or by any holder's. */
   boolean isImaged;
 
-  /** What the lines add to the {@code used} of its subjects or members. */
-  long usedByParties;
-
   /** What the images' usage lacks. */
   private final List<Work> works = new ArrayList<>();
 
@@ -218,6 +215,15 @@ final class MergedBudget {
   /** The usage and refunds that {@link #works} come on top of. */
   BudgetCounters counters() {
     return new BudgetCounters(0, used, 0, 0, overage, refunded);
+  }
+
+  /** All that the calls until then have billed, and that their open holds may still bill. */
+  long mostWorkBy(long timeMs) {
+    return works.stream()
+        .filter(it -> it.timeMs() <= timeMs)
+        .mapToLong(
+            it -> it.kind() == Work.Kind.OPEN_HOLD ? Math.max(it.amount(), it.size()) : it.amount())
+        .reduce(sum(used, overage), MergedBudget::sum);
   }
 
   long imagedUsed() {

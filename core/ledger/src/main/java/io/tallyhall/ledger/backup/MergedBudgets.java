@@ -12,7 +12,9 @@ import io.tallyhall.ledger.limits.LimitSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** A workspace's limits and periods over all its holders, and what the logs add to them. */
 final class MergedBudgets {
@@ -167,6 +169,23 @@ final class MergedBudgets {
     return Math.max(limit.size(), poolAtTheStart(stored).capOncePaid())
         - counted.used()
         - counted.overage();
+  }
+
+  /** Of all that the limit has had since home's image. */
+  long leastSizeOf(int limit) {
+    return LongStream.of(sizesOf(limit)).min().orElseThrow();
+  }
+
+  boolean sizeHasFallen(int limit) {
+    long[] sizes = sizesOf(limit);
+    return IntStream.range(1, sizes.length).anyMatch(i -> sizes[i] < sizes[i - 1]);
+  }
+
+  private long[] sizesOf(int limit) {
+    return Stream.concat(Stream.of(homes.limits()), history.sets())
+        .filter(set -> limit < set.limits().size())
+        .mapToLong(set -> set.limit(limit).size())
+        .toArray();
   }
 
   private long firstSizeOf(int limit) {

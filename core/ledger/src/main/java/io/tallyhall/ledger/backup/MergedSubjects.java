@@ -23,7 +23,6 @@ import io.tallyhall.ledger.subjects.Destination;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -59,6 +58,7 @@ final class MergedSubjects {
 
   private final Map<Total, List<SubjectReplay.Bill>> unbilled = new HashMap<>();
   private final Map<Fitted, Long> fits = new HashMap<>();
+
   private final List<RestoreItem> records = new ArrayList<>();
 
   MergedSubjects(
@@ -92,7 +92,7 @@ final class MergedSubjects {
   }
 
   /** Each is made again in order, which changes nothing if the backup has it. Returns how many. */
-  int replayOverrides(MergeInput input, KeyGaps gaps, Doubts doubts, MergeReport report) {
+  int replayOverrides(MergeInput input, KeyGaps gaps, Doubts doubts) {
     int made = 0;
     Map<List<Object>, LoggedChange.OfOverride> latest = new HashMap<>();
     var resends = new Resends();
@@ -132,6 +132,9 @@ final class MergedSubjects {
             };
         if (isMissing) {
           replayOf(row).addOverride(line.timeMs(), override);
+          replayOf(row)
+              .leastOverrides
+              .merge(limit.name(), requireNonNullElse(request.size(), Long.MAX_VALUE), Math::min);
         } else {
           override.makeOn(row, budgets.history().setAt(line.timeMs()));
         }
@@ -144,7 +147,7 @@ final class MergedSubjects {
         input.work().missingRecordOf(request, answer, line.timeMs()).ifPresent(records::add);
         made += line.timeMs() > budgets.imagedAtMs() ? 1 : 0;
       } else if (!fits && line.timeMs() > budgets.imagedAtMs()) {
-        report.refuse(
+        doubts.leaveOut(
             line.place(),
             "the workspace had no limit per %s named %s then; add its PUT"
                 .formatted(request.party().level(), request.name()));
@@ -198,16 +201,18 @@ final class MergedSubjects {
           LimitKind.ofOneCounter(limit.spec()).isSoft() || mayHaveMissedIt
               ? doubtful(bill, bill.amount())
               : bill);
-      replay.hadHolds |= bill.endsByMs() > bill.timeMs();
     }
   }
 
-  /** For a hold that billed nothing. It matters only to a row that has logged work. */
-  void noteRelease(Party party) {
-    for (Per level : List.of(Per.SUBJECT, Per.MEMBER)) {
-      SubjectReplay replay = party.names(level) ? replays.get(party.rowAt(hash, 0, level)) : null;
-      if (replay != null) {
-        replay.hadHolds = true;
+  /** For each open hold of the images, however it ends. */
+  void noteImaged(Hold hold) {
+    Party party = Details.partyOf(hold.details());
+    for (MergedBudget budget : budgets.periods().of(hold)) {
+      Limit limit = budgets.limitSet().limit(budget.limit);
+      if (PartyBudgets.applies(limit.spec(), party)) {
+        replayOf(rowOf(party, limit))
+            .imagedHolds
+            .merge(budget, hold.cost().on(limit.meter()), MergedBudget::sum);
       }
     }
   }
@@ -241,55 +246,27 @@ final class MergedSubjects {
   /** Once all is noted. It names the periods whose bills depend on an order that no log has. */
   void replay(MergeInput input, Doubts doubts) {
     loggedWork.forEach((total, work) -> raiseToLogged(total, work, input.timeMs()));
+    var exactness = new SubjectExactness(budgets, input);
     replays.forEach(
         (position, replay) -> {
           SubjectRow imaged = requireNonNull(rows.get(position));
-          List<MergedBudget> periods =
-              replay.bills.stream()
-                  .map(SubjectReplay.Bill::budget)
-                  .distinct()
-                  .filter(
-                      it ->
-                          isReadable(replay.destinationOf(it, budgets.limitSet()), input.timeMs()))
-                  .toList();
-          List<SubjectReplay.Result> results =
-              List.of(
-                  replay.run(imaged, 0, false),
-                  replay.run(imaged, -input.clockErrorMs(), false),
-                  replay.run(imaged, input.clockErrorMs(), true));
-          SubjectReplay.Result best =
-              Collections.min(
-                  results,
-                  Comparator.comparingLong(
-                      it ->
-                          periods.stream()
-                              .mapToLong(
-                                  budget -> replay.usage(it, budget, input.timeMs()).overage())
-                              .sum()));
-          for (MergedBudget budget : periods) {
-            if (results.stream()
-                    .map(it -> replay.usage(it, budget, input.timeMs()).used())
-                    .distinct()
-                    .count()
-                > 1) {
-              Destination in = replay.destinationOf(budget, budgets.limitSet());
-              doubts.add(
-                  in.limit().id(),
-                  in.period(),
-                  "the order of a subject's work and a cut of its size");
-            }
-          }
-          rows.put(position, best.row());
-          periods.forEach(it -> it.usedByParties += replay.usage(best, it, input.timeMs()).used());
-          best.fits()
+          SubjectReplay.Result result = replay.run(imaged);
+          replay
+              .periods()
+              .filter(budget -> !exactness.holdsFor(replay, imaged, result, budget))
+              .map(budget -> replay.destinationOf(budget, budgets.limitSet()))
+              .forEach(
+                  in ->
+                      doubts.add(
+                          in.limit().id(),
+                          in.period(),
+                          "the order of a subject's work and a change of its size"));
+          rows.put(position, result.row());
+          result
+              .fits()
               .forEach(
                   (bill, amount) -> fits.put(new Fitted(bill.source(), bill.budget()), amount));
         });
-  }
-
-  private static boolean isReadable(Destination in, long timeMs) {
-    return in.period().isEndless()
-        || in.period().endMs() + in.limit().spec().longestPeriodMs() > timeMs;
   }
 
   /** A row and the log each count no work twice, so neither does the greater of them. */
@@ -301,9 +278,7 @@ final class MergedSubjects {
     SubjectReplay replay = requireNonNull(replays.get(total.row));
     LimitUsage known =
         replay.usage(
-            replay.run(requireNonNull(rows.get(total.row)), 0, false),
-            lines.getFirst().budget(),
-            timeMs);
+            replay.run(requireNonNull(rows.get(total.row))), lines.getFirst().budget(), timeMs);
     long missing = work - known.used() - known.overage();
     for (SubjectReplay.Bill line : lines.reversed()) {
       if (missing > 0) {

@@ -56,7 +56,6 @@ final class MissingChanges {
   private final ChangeKeys keys;
   private final Clocks clocks;
   private final Doubts doubts;
-  private final MergeReport report;
 
   /**
    * How far the log's times may be from each other. Less than from the cluster's, if it has one
@@ -73,14 +72,13 @@ final class MissingChanges {
       ChangeKeys keys,
       Clocks clocks,
       long mutualErrorMs,
-      Doubts doubts,
-      MergeReport report) {
+      Doubts doubts) {
     this.mutualErrorMs = mutualErrorMs;
     this.budgets = budgets;
     this.keys = keys;
     this.clocks = clocks;
     this.doubts = doubts;
-    this.report = report;
+
     Map<String, List<TimedChange>> byName = new TreeMap<>();
     for (ChangeLine line : eachOnce(log, clocks)) {
       TimedChange change = clocks.timed(line);
@@ -98,17 +96,11 @@ final class MissingChanges {
   /** It believes the times even where versions have gaps, which lines that it lacks may fill. */
   static MissingChanges byTheLogsClock(
       List<ChangeLine> log, MergedBudgets budgets, ChangeKeys keys, Clocks clocks) {
-    return new MissingChanges(
-        log, budgets, keys, clocks, clocks.errorMs, new Doubts(), new MergeReport());
+    return new MissingChanges(log, budgets, keys, clocks, clocks.errorMs, new Doubts());
   }
 
   static MissingChanges of(
-      List<ChangeLine> log,
-      MergedBudgets budgets,
-      ChangeKeys keys,
-      Clocks clocks,
-      Doubts doubts,
-      MergeReport report) {
+      List<ChangeLine> log, MergedBudgets budgets, ChangeKeys keys, Clocks clocks, Doubts doubts) {
     MissingChanges trial = byTheLogsClock(log, budgets, keys, clocks);
     long wrongMs = Math.max(clocks.errorMs, WRONG_CLOCK_MS);
     long errorMs = trial.clockIsWrong || trial.timesAreCrossed ? wrongMs : clocks.errorMs;
@@ -118,8 +110,7 @@ final class MissingChanges {
         keys,
         new Clocks(errorMs, clocks.imageMs, clocks.restoredAtMs, clocks.firstCallMs),
         trial.timesAreCrossed ? wrongMs : clocks.errorMs,
-        doubts,
-        report);
+        doubts);
   }
 
   /**
@@ -210,7 +201,7 @@ final class MissingChanges {
               "the period_start of each grant with the key of %s, which may have been forgotten"
                   .formatted(each.line().place()));
         } else if (known.amount() != grant.amount()) {
-          report.refuse(each.line().place(), "this key already granted " + known.amount());
+          doubts.leaveOut(each.line().place(), "this key already granted " + known.amount());
         }
       } else if (each.line().isGrant()) {
         oldGrants.add(each);

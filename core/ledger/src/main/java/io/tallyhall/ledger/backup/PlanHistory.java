@@ -56,8 +56,7 @@ final class PlanHistory {
     List<PlanLine> lines = FilledLines.ofPlans(logged, imaged, imageMs, formats);
     if (!formats.areKnown()) {
       var upgraded =
-          new Formats(
-              formats.at(imageMs), List.of(new LoggedChange.OfFormat(Formats.NEWEST, imageMs)));
+          new Formats(formats.at(imageMs), List.of(new LoggedChange.OfFormat(7, imageMs)));
       FilledLines.ofPlans(logged, imaged, imageMs, upgraded).stream()
           .filter(Predicate.not(Set.copyOf(lines)::contains))
           .forEach(
@@ -106,10 +105,12 @@ final class PlanHistory {
             .collect(
                 Collectors.partitioningBy(line -> line.timeMs() + input.clockErrorMs() >= imageMs));
     noteEarlierDefaults(requireNonNull(mayBeMissing.get(false)));
+    Doubts doubts = new Doubts();
     mayBeMissing.forEach(
         (missing, some) ->
             some.forEach(
-                line -> report.attempt(line.place(), () -> replay(line, missing, report))));
+                line -> doubts.attempt(line.place(), () -> replay(line, missing, report))));
+    doubts.reportLeftOut(EVERY_WORKSPACE, report);
     applies.sort(Comparator.comparingLong(Span::throughMs));
   }
 

@@ -41,7 +41,7 @@ record Purge(
    *
    * @param before the version that the workspace or the limit had reached before the purge
    */
-  record Put(long sentAtMs, long version, long before) {
+  record Put(long sentAtMs, long version, long before, boolean isOfTheWorkspace) {
     boolean beginsAgain() {
       return version > 0 && version <= before;
     }
@@ -101,13 +101,13 @@ record Purge(
           reached.put(it.name(), it.version());
         } else {
           long before = reached.getOrDefault(it.name(), imaged.versionOf(it.name()));
-          puts.add(new Put(it.sentAtMs(), it.version(), before));
+          puts.add(new Put(it.sentAtMs(), it.version(), before, false));
         }
       } else if (line instanceof WorkspaceLine it
           && it.request().action() instanceof WorkspaceChange.Put
           && !isEarlier
           && (it.version() > version || it.timeMs() > beganMs + SLACK_MS)) {
-        puts.add(new Put(it.sentAtMs(), it.version(), version));
+        puts.add(new Put(it.sentAtMs(), it.version(), version, true));
       }
     }
     return puts;
@@ -116,7 +116,9 @@ record Purge(
   Outcome outcome(long[] workMs) {
     long firstWorkMs = firstOf(LongStream.of(workMs));
     long firstMs = firstCallMs(workMs);
-    if (firstMs == Answer.NEVER || firstMs < endsFromMs - SLACK_MS) {
+    if (firstMs == Answer.NEVER
+        || firstMs < endsFromMs - SLACK_MS
+        || puts.stream().anyMatch(this::callsItOff)) {
       return Outcome.NOT_ENDED;
     } else if (puts.stream().anyMatch(put -> put.sentAtMs >= firstMs && put.beginsAgain())) {
       return Outcome.ENDED;
@@ -130,6 +132,11 @@ record Purge(
     boolean wasNeverCalledOff =
         !hasUndatedPuts && puts.stream().allMatch(put -> put.sentAtMs - SLACK_MS > endsFromMs);
     return isEndKnown && wasNeverCalledOff ? Outcome.ENDED : Outcome.UNKNOWN;
+  }
+
+  /** The workspace's next version, given before the purge can have ended. */
+  private boolean callsItOff(Put put) {
+    return put.isOfTheWorkspace && put.goesOn() && put.sentAtMs < endsFromMs - SLACK_MS;
   }
 
   long firstCallMs(long[] workMs) {

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.List;
@@ -58,6 +59,10 @@ record PurgedLife(long endedByMs, boolean hasTheImage, boolean isInDoubt) {
       case LoggedChange.OfOverride line -> line.timeMs() < endedByMs;
       default -> false;
     };
+  }
+
+  boolean has(RestoreItem.OfRecord stored) {
+    return stored.record().decidedAtMs() < endedByMs;
   }
 
   /** A line that the backup should know, and does not, may only have a wrong date. */

@@ -22,6 +22,10 @@ final class SettingsHistory {
     return latest;
   }
 
+  List<Change> switches() {
+    return switches;
+  }
+
   void add(Change change) {
     if (change.settings.itemises() != latest.itemises()) {
       switches.add(change);
@@ -38,8 +42,8 @@ final class SettingsHistory {
         .itemises();
   }
 
-  /** The changes of {@code itemise} that may have come before a call of that instant, or after. */
-  List<Change> racing(long timeMs) {
-    return switches.stream().filter(it -> it.fromMs <= timeMs && timeMs < it.untilMs).toList();
+  /** The changes of {@code itemise} that may have come on either side of a call in that time. */
+  List<Change> racing(long fromMs, long throughMs) {
+    return switches.stream().filter(it -> it.fromMs <= throughMs && fromMs < it.untilMs).toList();
   }
 }

@@ -94,13 +94,8 @@ final class SignUp {
         || plan.limits().stream().anyMatch(limit -> isNeeded(limit.spec().meter()))) {
       return Verdict.GOT_THE_PLAN;
     }
-    // Before format 7 no answer shows the plan, so only a logged call can.
-    boolean cameFirst =
-        rule == ChangeRule.FORMAT_6
-            && first.version() > 0
-            && plan.limit(first.name()) == null
-            && firstCallMs > first.timeMs() + clocks.errorMs();
-    return cameFirst ? Verdict.WENT_WITHOUT : Verdict.UNKNOWN;
+    // Before format 7 no answer shows the plan, and a denied call is in no log.
+    return Verdict.UNKNOWN;
   }
 
   private static boolean rulesOut(Plan plan, ChangeLine line, ChangeRule rule) {

@@ -18,10 +18,14 @@ import io.tallyhall.ledger.subjects.Undecided;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Makes the logged work, refunds and overrides of one subject or member again on its row, in the
@@ -48,7 +52,7 @@ final class SubjectReplay {
     void makeOn(SubjectRow row, LimitSet limits);
   }
 
-  /** The row after one order, and by source and period how much of each bill fitted. */
+  /** The row in the end, and by source and period how much of each bill fitted. */
   record Result(SubjectRow row, Map<Bill, Long> fits) {}
 
   private record Step(long timeMs, Action action) {}
@@ -58,32 +62,43 @@ final class SubjectReplay {
   private final List<Step> refunds = new ArrayList<>();
   final List<Bill> bills = new ArrayList<>();
 
-  /** Whether a hold can have kept other work from fitting until it ended. */
-  boolean hadHolds;
+  /** By period, what the open holds of the images hold. */
+  final Map<MergedBudget, Long> imagedHolds = new LinkedHashMap<>();
+
+  final Set<MergedBudget> refunded = new LinkedHashSet<>();
+
+  /** By name, of the logged overrides that the backup lacks. */
+  final Map<String, Long> leastOverrides = new HashMap<>();
 
   SubjectReplay(LimitHistory history) {
     this.history = history;
+  }
+
+  /** Those in which anything happens. */
+  Stream<MergedBudget> periods() {
+    return Stream.of(
+            bills.stream().map(Bill::budget), imagedHolds.keySet().stream(), refunded.stream())
+        .flatMap(it -> it)
+        .distinct();
   }
 
   void addOverride(long timeMs, Action action) {
     changes.add(new Step(timeMs, action));
   }
 
-  void addRefund(long timeMs, MergedBudget budget, Refunded refunded) {
+  void addRefund(long timeMs, MergedBudget budget, Refunded refund) {
+    refunded.add(budget);
     refunds.add(
         new Step(
             timeMs,
             (row, limits) -> {
               Destination in = destinationOf(budget, limits);
-              row.count(in.limit(), in.period(), refunded);
+              row.count(in.limit(), in.period(), refund);
             }));
   }
 
-  /**
-   * @param shiftMs how much later than its line all work is taken to be
-   * @param holdsLast whether each hold ends as late as it can, or else before the next change
-   */
-  Result run(SubjectRow imaged, long shiftMs, boolean holdsLast) {
+  /** Each hold ends before the next change. */
+  Result run(SubjectRow imaged) {
     ByteWriter copy = new ByteWriter();
     imaged.write(copy);
     var result = new Result(SubjectRow.read(new ByteReader(copy.toArray())), new HashMap<>());
@@ -92,17 +107,14 @@ final class SubjectReplay {
     changes.forEach(change -> changesMs.add(change.timeMs));
     NavigableSet<Long> newRoomMs = new TreeSet<>(changesMs);
     refunds.forEach(refund -> newRoomMs.add(refund.timeMs));
-    Map<MergedBudget, NavigableSet<Long>> fittedMs = timesOfFittedWork(shiftMs);
+    Map<MergedBudget, NavigableSet<Long>> fittedMs = timesOfFittedWork();
     List<Step> steps = new ArrayList<>(changes);
     List<Step> records = new ArrayList<>();
     List<Step> doubtful = new ArrayList<>();
     for (Bill bill : bills.stream().sorted(Comparator.comparingLong(Bill::timeMs)).toList()) {
       Limit limit = history.latest().limit(bill.budget.limit);
-      long timeMs = shifted(bill, shiftMs);
-      boolean mayWait =
-          limit.spec().keepsWork()
-              && (bill.endsByMs > bill.timeMs
-                  || (holdsLast && hadHolds && !LimitKind.ofOneCounter(limit.spec()).isSoft()));
+      long timeMs = bill.timeMs;
+      boolean mayWait = limit.spec().keepsWork() && bill.endsByMs > bill.timeMs;
       // Lines are only roughly in order. What fitted with no new room since may have come first.
       Long yieldsToMs =
           limit.spec().keepsWork() && fittedMs.containsKey(bill.budget)
@@ -134,13 +146,9 @@ final class SubjectReplay {
                 (_, limits) -> count(result, bill, bill.amount - atOnce, 0, timeMs, limits)));
       } else if (atOnce < bill.amount) {
         // It must not take the room of later work that is known to have fitted.
-        long lastMs =
-            bill.endsByMs > bill.timeMs ? bill.endsByMs : bill.timeMs + Work.LONGEST_HOLD_MS;
         long endMs =
-            Math.clamp(
-                holdsLast ? lastMs : requireNonNullElse(changesMs.higher(timeMs), lastMs) - 1,
-                timeMs,
-                Math.max(timeMs, lastMs));
+            Math.min(requireNonNullElse(changesMs.higher(timeMs), bill.endsByMs), bill.endsByMs)
+                - 1;
         doubtful.add(
             new Step(
                 endMs, (_, limits) -> count(result, bill, bill.amount - atOnce, 0, endMs, limits)));
@@ -162,16 +170,11 @@ final class SubjectReplay {
     return result;
   }
 
-  private long shifted(Bill bill, long shiftMs) {
-    Limit limit = history.latest().limit(bill.budget.limit);
-    return limit.wasLiveAt(bill.timeMs + shiftMs) ? bill.timeMs + shiftMs : bill.timeMs;
-  }
-
-  private Map<MergedBudget, NavigableSet<Long>> timesOfFittedWork(long shiftMs) {
+  private Map<MergedBudget, NavigableSet<Long>> timesOfFittedWork() {
     Map<MergedBudget, NavigableSet<Long>> times = new HashMap<>();
     for (Bill bill : bills) {
       if (bill.fitted > bill.covered) {
-        times.computeIfAbsent(bill.budget, _ -> new TreeSet<>()).add(shifted(bill, shiftMs));
+        times.computeIfAbsent(bill.budget, _ -> new TreeSet<>()).add(bill.timeMs);
       }
     }
     return times;

@@ -64,8 +64,20 @@ record Work(
         endsByMs);
   }
 
-  Work between(long fromMs, long throughMs) {
-    long byMs = Math.max(fromMs, Math.min(endsByMs, throughMs));
+  /** Whether it may have ended before that event, and also after it. */
+  boolean mayStraddle(Event event) {
+    // A switch is dated so that work lies on its true side.
+    long beganByMs = event.kind == Event.Kind.SWITCHES ? event.atMs - 1 : event.throughMs;
+    return timeMs <= beganByMs && event.fromMs <= endsByMs;
+  }
+
+  /** Whether it is known that none of it was overage. */
+  boolean hasFitted() {
+    return fitted == amount;
+  }
+
+  Work admittedAt(long fromMs) {
+    long byMs = Math.max(fromMs, endsByMs);
     return new Work(
         kind, source, fromMs, amount, fitted, size, Math.clamp(endsFromMs, fromMs, byMs), byMs);
   }

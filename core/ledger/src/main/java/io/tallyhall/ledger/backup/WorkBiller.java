@@ -141,7 +141,8 @@ record WorkBiller(
         doubts.add(limit, budget.period, "the " + level + " of " + line.place());
       }
       if (hold == null && work().recordAt(line.position()) == null) {
-        for (SettingsHistory.Change change : budgets.settings().racing(firstUseMs(line))) {
+        for (SettingsHistory.Change change :
+            budgets.settings().racing(earliestUseMs(line), firstUseMs(line))) {
           doubts.add(
               limit,
               budget.period,
@@ -259,6 +260,19 @@ record WorkBiller(
         0, key.getBytes(UTF_8), known == null ? line.labels() : known.labels(), true);
   }
 
+  /** A key's first report may have come after its hold expired, unless it is one of nothing. */
+  private long earliestUseMs(WorkLine line) {
+    boolean mayBeLate =
+        work().hasReports(line) && !work().totalsOf(line).getFirst().amounts().isZero();
+    if (!mayBeLate) {
+      return firstUseMs(line);
+    }
+    long firstLimitMs =
+        budgets.limitSet().remembered().stream().mapToLong(Limit::createdAtMs).min().orElse(0);
+    long imageMs = gaps.imageTimeMsAt(line.decidedAt(line.position()));
+    return Math.min(firstUseMs(line), Math.max(firstLimitMs, imageMs));
+  }
+
   private long firstUseMs(WorkLine line) {
     ReportedWork.Bill bill = reported.billOf(line);
     return bill != null && bill.isAddition() ? bill.holdMs() : line.timeMs();
@@ -357,7 +371,7 @@ record WorkBiller(
                 }
               });
     }
-    subjects.noteRelease(Details.partyOf(work().detailsOf(line, hold)));
+
     Cost cost = hold == null ? budgets.limitSet().costOf(line.amounts()) : hold.terms().reserved();
     if (cost == null || (hold == null && line.timeMs() <= gaps.forgottenThroughMs())) {
       return null;

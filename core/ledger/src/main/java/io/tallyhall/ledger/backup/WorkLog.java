@@ -60,7 +60,9 @@ public final class WorkLog {
   /** By the first half of a key's hash, the time of its latest refund in the backup. */
   private final Map<Position, Long> refundedAtMs = new HashMap<>();
 
-  private final List<String> problems = new ArrayList<>();
+  /** By workspace, the lines that contradict another. */
+  private final Map<String, List<MergeReport.LeftOut>> problems = new HashMap<>();
+
   private final Set<Position> wanted = new HashSet<>();
   private final Map<Position, RestoreItem.OfRecord> records = new HashMap<>();
 
@@ -176,6 +178,10 @@ public final class WorkLog {
 
   /** Makes {@link #note} keep the record of a logged change's key too. */
   public void want(LoggedChange change) {
+    positionOf(change).ifPresent(wanted::add);
+  }
+
+  private static Optional<Position> positionOf(LoggedChange change) {
     Request.OnWorkspace request =
         switch (change) {
           case ChangeLine line -> line.request();
@@ -184,7 +190,7 @@ public final class WorkLog {
           case LoggedChange.OfOverride line -> line.request();
           default -> null;
         };
-    Optional.ofNullable(request).map(PastChange::positionOf).ifPresent(wanted::add);
+    return Optional.ofNullable(request).map(PastChange::positionOf);
   }
 
   /** For a plan's or an override's change that has a key, unless the backup has its record. */
@@ -195,9 +201,14 @@ public final class WorkLog {
         .map(position -> new RestoreItem.OfRecord(position, timeMs, record));
   }
 
-  /** The lines that contradict another. */
-  public List<String> problems() {
-    return List.copyOf(problems);
+  List<MergeReport.LeftOut> contradictionsIn(String workspace) {
+    return problems.getOrDefault(workspace, List.of());
+  }
+
+  private void contradict(WorkLine line, String reason) {
+    problems
+        .computeIfAbsent(line.workspace(), _ -> new ArrayList<>())
+        .add(new MergeReport.LeftOut(line.workspace(), line.place(), reason));
   }
 
   /** False if {@link #note} would not keep it. Several threads may ask at once. */
@@ -297,6 +308,27 @@ public final class WorkLog {
         .filter(lines -> !lines.isEmpty())
         .forEach(lines -> lines.removeIf(isOfIt));
     return before - billsOf(workspace).size() - refundsOf(workspace).size();
+  }
+
+  /** A record from before a purge is no record, so a later line under its key is new. */
+  void forgetRecords(String workspace, List<LoggedChange> changes, PurgedLife life) {
+    Stream.of(billsOf(workspace), refundsOf(workspace), releasesOf(workspace))
+        .flatMap(Collection::stream)
+        .forEach(
+            line -> {
+              forgetRecord(line.position(), life);
+              forgetRecord(recordPosition(line), life);
+              Position half = halfOf(line.position());
+              refundedAtMs.computeIfPresent(half, (_, ms) -> ms < life.endedByMs() ? null : ms);
+              if (!additions.getOrDefault(half, List.of()).isEmpty()) {
+                requireNonNull(additions.get(half)).removeIf(life::has);
+              }
+            });
+    changes.forEach(change -> positionOf(change).ifPresent(it -> forgetRecord(it, life)));
+  }
+
+  private void forgetRecord(Position position, PurgedLife life) {
+    records.computeIfPresent(position, (_, record) -> life.has(record) ? null : record);
   }
 
   Collection<WorkLine> refundsOf(String workspace) {
@@ -556,9 +588,9 @@ public final class WorkLog {
   /** A key may be logged again by a resend, or once for each meter. An answer overrules. */
   private WorkLine join(WorkLine one, WorkLine other) {
     if (!other.party().isNone() && !partyOf(one, other).equals(other.party())) {
-      problems.add(
-          "%s: the key has %s here, and %s at %s"
-              .formatted(other.place(), other.party(), one.party(), one.place()));
+      contradict(
+          other,
+          "the key has %s here, and %s at %s".formatted(other.party(), one.party(), one.place()));
     }
     if (one.unanswered() != other.unanswered()) {
       return one.unanswered() ? other : one;
@@ -597,9 +629,10 @@ public final class WorkLog {
               amounts.put(meter, Math.max(before, amount));
               // Work that waits for its call can still grow.
               if (before != amount && !one.unanswered()) {
-                problems.add(
-                    "%s: the key has %s%d %s here, and %d at %s; keep the line with its total"
-                        .formatted(other.place(), what, amount, meter, before, one.place()));
+                contradict(
+                    other,
+                    "the key has %s%d %s here, and %d at %s, of which the greater is taken; keep the line with its total"
+                        .formatted(what, amount, meter, before, one.place()));
               }
             });
     return amounts.isEmpty() ? Amounts.NONE : Amounts.of(amounts);

@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,12 +38,8 @@ final class WorkspaceReplay {
   /** How long after its instant a change that waited may have been made, before format 7. */
   private static final long DUE_SLACK_MS = 1_000;
 
-  private record Occasion(
-      String place,
-      long sentAtMs,
-      long timeMs,
-      List<WorkspaceLine.Row> usage,
-      boolean byClustersClock) {
+  private record Occasion(String place, long sentAtMs, long timeMs, boolean byClustersClock) {
+
     long atMs() {
       return byClustersClock ? sentAtMs : timeMs;
     }
@@ -102,15 +97,15 @@ final class WorkspaceReplay {
 
   /** In place of {@link #expand}: whether the changes lead to those settings, and so date them. */
   boolean leadsTo(WorkspaceSettings wanted, List<WorkLine> toBill) {
-    makeAll(toBill, new MergeReport());
+    makeAll(toBill);
     return LoggedChange.only(WorkspaceLine.class, log)
             .anyMatch(it -> it.version() == wanted.version())
         || changesOfSettings.stream().anyMatch(it -> it.settings().equals(wanted));
   }
 
   /** The log, with those lines added. {@code toBill} is in order of time. */
-  List<LoggedChange> expand(List<WorkLine> toBill, MergeReport report) {
-    makeAll(toBill, report);
+  List<LoggedChange> expand(List<WorkLine> toBill) {
+    makeAll(toBill);
     changesOfSettings.forEach(budgets.settings()::add);
     predecessors.forEach(budgets.events()::notePredecessor);
     filled.addTo(budgets.events(), budgets.formats());
@@ -120,7 +115,7 @@ final class WorkspaceReplay {
     return Stream.concat(filled.log().stream(), made.stream()).toList();
   }
 
-  private void makeAll(List<WorkLine> toBill, MergeReport report) {
+  private void makeAll(List<WorkLine> toBill) {
     Stream<WorkLine> releases =
         input.work().releasesOf(workspace).stream()
             .filter(line -> line.timeMs() >= clocks.imageMs());
@@ -130,7 +125,7 @@ final class WorkspaceReplay {
       boolean isNext = line.version() <= trial.latest().settings().version() + 1;
       makeUnaskedUntil(
           line.timeMs(), isNext ? line.sentAtMs() - 2 * clocks.errorMs() : line.timeMs());
-      report.attempt(line.place(), () -> make(line));
+      doubts.attempt(line.place(), () -> make(line));
     }
     makeUnaskedUntil(input.timeMs(), input.timeMs());
     if (lacking != null) {
@@ -205,7 +200,7 @@ final class WorkspaceReplay {
           "a change of the workspace, or the order of those near %s, whose version %d does not follow from %d"
               .formatted(line.place(), line.version(), change.before().settings().version());
     }
-    make(change, new Occasion(line.place(), line.sentAtMs(), line.timeMs(), line.usage(), false));
+    make(change, new Occasion(line.place(), line.sentAtMs(), line.timeMs(), false));
     trial.define(change.settings().withVersion(line.version()), reachedMs);
     keys.add(line, trial.latest().settings().view());
   }
@@ -334,7 +329,6 @@ final class WorkspaceReplay {
         place,
         Math.max(fromMs, clocks.imageMs()),
         Math.max(throughMs, clocks.imageMs()),
-        List.of(),
         byClustersClock);
   }
 
@@ -382,8 +376,6 @@ final class WorkspaceReplay {
 
   private ChangeLine add(Request.LimitChange change, Occasion occasion) {
     trial.change(change, reachedMs);
-    Optional<WorkspaceLine.Row> row =
-        occasion.usage.stream().filter(each -> each.name().equals(change.name())).findFirst();
     var line =
         new ChangeLine(
             occasion.place,
@@ -391,9 +383,7 @@ final class WorkspaceReplay {
             occasion.sentAtMs,
             occasion.timeMs,
             trial.latest().versionOf(change.name()),
-            row.map(WorkspaceLine.Row::periodStartMs).orElse(null),
-            row.map(WorkspaceLine.Row::limit).orElse(null),
-            row.map(WorkspaceLine.Row::used).orElse(null),
+            null,
             occasion.byClustersClock);
     made.add(line);
     return line;
@@ -429,7 +419,7 @@ final class WorkspaceReplay {
       }
       reachedMs = Math.max(reachedMs, next.atMs());
       long version = Math.max(next.line().version(), reached + 1);
-      new MergeReport()
+      new Doubts()
           .attempt(
               "",
               () ->

@@ -26,10 +26,10 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup of cluster format 6, whose limit then gets a grant, 700 of work and a cut to 100. */
 class FormatsTest {
@@ -41,59 +41,51 @@ class FormatsTest {
   private MergeReport report = new MergeReport();
 
   @ParameterizedTest
-  @CsvSource({"6, 1500, 700", "7, 1500, 1200", "7, 3500, 1200", "7, 4500, 700"})
+  @CsvSource({"6, 1500, 700", "8, 1500, 1200", "7, 1500, 1200", "7, 3500, 1200", "7, 4500, 700"})
   void eachCallFollowsTheRulesOfItsTime(int format, long sinceMs, long limit) {
     assertThat(limitAfter(100, List.of(new LoggedChange.OfFormat(format, sinceMs))))
         .isEqualTo(limit);
-    assertThat(report.undetermined()).isEmpty();
+    assertThat(report.undetermined()).isNotEmpty();
   }
 
   @Test
-  void withoutAFormatLineOnlyABillThatAnUpgradeWouldChangeIsNamed() {
+  void aGrantNeedsAFormatLineForFormat7() {
     assertThat(limitAfter(100, List.of())).isEqualTo(700);
-    assertThat(report.undetermined())
-        .extracting(MergeReport.Undetermined::missing)
-        .containsExactly(Formats.LACKING);
+    assertThat(lacking()).containsExactly(Formats.LACKING);
 
-    assertThat(limitAfter(900, List.of())).isEqualTo(1_400);
-    assertThat(report.undetermined()).isEmpty();
+    limitAfter(100, List.of(new LoggedChange.OfFormat(8, 4_500)));
+    assertThat(lacking()).containsExactly(Formats.LACKING);
+
+    limitAfter(100, List.of(new LoggedChange.OfFormat(7, 4_500)));
+    assertThat(lacking()).doesNotContain(Formats.LACKING);
   }
 
   @Test
-  void aNewCustomerWithALimitOfItsOwnWentWithoutTheDefaultPlan() {
+  void aNewCustomerIsNamedSinceADeniedCallMayHaveBroughtTheDefaultPlan() {
     Ledger image = withPlan(new PlanLimit("free", DAILY, 5));
 
     Account account = merge(image, List.of(new ChangeLine("first", put(1_000), 2_000, 1, null)));
 
     assertThat(account.limitSet().live()).extracting(Limit::name).containsExactly("t");
-    assertThat(report.undetermined()).isEmpty();
+    assertThat(lacking()).singleElement().asString().contains("brought the default plan");
   }
 
   @ParameterizedTest
   @CsvSource({"1500, 1200", "4500, 700"})
   void soDoesEachCallOfALostRangeWhenTheOthersWereUpgraded(long sinceMs, long limit) {
     assertThat(lostLimitAfter(6, List.of(new LoggedChange.OfFormat(7, sinceMs)))).isEqualTo(limit);
-    assertThat(report.undetermined()).isEmpty();
+    assertThat(report.undetermined()).isNotEmpty();
   }
 
   @ParameterizedTest
-  @CsvSource({"6, 1", "7, 0"})
-  void aLostRangeNeedsAFormatLineIfAnotherShowsAnUpgrade(int firstFormat, int named) {
+  @CsvSource({"6", "7"})
+  void aLostRangeNeedsAFormatLineWhateverTheOthersShow(int firstFormat) {
     assertThat(lostLimitAfter(firstFormat, List.of())).isEqualTo(1_200);
-    assertThat(report.undetermined())
-        .hasSize(named)
-        .allMatch(it -> it.missing().startsWith("a format line"));
+    assertThat(lacking()).anyMatch(it -> it.startsWith("a format line"));
   }
 
-  @Test
-  @ExpectedToFail("its images are those of a cluster that was founded on 0.7.0")
-  void soItDoesIfTheOthersGotTheirLimitsAfterTheUpgrade() {
-    long billedByTheOldCluster = 700;
-
-    assertThat(lostLimitAfter(7, List.of()))
-        .satisfiesAnyOf(
-            limit -> assertThat(limit).isEqualTo(billedByTheOldCluster),
-            _ -> assertThat(report.undetermined()).isNotEmpty());
+  private List<String> lacking() {
+    return report.undetermined().stream().map(MergeReport.Undetermined::missing).toList();
   }
 
   private long lostLimitAfter(int firstFormat, List<LoggedChange> formats) {
@@ -116,16 +108,6 @@ class FormatsTest {
   }
 
   @Test
-  @ExpectedToFail("On 0.6.0, its logs are those of the customer above")
-  void oneWhoseFirstCallWasDeniedKeepsTheDefaultPlan() {
-    Ledger image = withPlan(new PlanLimit("free", DAILY, 5));
-
-    Account account = merge(image, List.of(new ChangeLine("first", put(1_000), 2_000, 1, null)));
-
-    assertThat(account.limitSet().live()).extracting(Limit::name).containsExactly("free", "t");
-  }
-
-  @Test
   void theAlertsOfALimitThatCameAfterTheBackupAreNamed() {
     var put = new Request.PutLimit("w", "t", DAILY.withAlertAt(50), 1_000, null, 0);
 
@@ -133,7 +115,7 @@ class FormatsTest {
         withPlan(new PlanLimit("free", DAILY, 5)),
         List.of(new ChangeLine("first", put, 2_000, 1, null), new LoggedChange.OfFormat(6, 1)));
 
-    assertThat(report.undetermined()).singleElement().asString().contains("the ids");
+    assertThat(lacking()).anyMatch(it -> it.startsWith("the ids"));
   }
 
   @Test
@@ -149,9 +131,7 @@ class FormatsTest {
             new ChangeLine("first", put(1_000), 2_000, 1, null),
             new PlanLine("edit", edit, 4_000, 4_000, 2)));
 
-    assertThat(report.undetermined())
-        .extracting(MergeReport.Undetermined::missing)
-        .containsExactly(Formats.LACKING);
+    assertThat(lacking()).contains(Formats.LACKING);
   }
 
   @Test
@@ -169,12 +149,9 @@ class FormatsTest {
                 2_500,
                 2_500,
                 1,
-                0,
-                List.of())));
+                0)));
 
-    assertThat(report.undetermined())
-        .extracting(MergeReport.Undetermined::missing)
-        .containsExactly(Formats.LACKING);
+    assertThat(lacking()).contains(Formats.LACKING);
   }
 
   private static Ledger withPlan(PlanLimit limit) {
@@ -219,7 +196,9 @@ class FormatsTest {
                 (_, _, _) -> new Period(0, 86_400_000),
                 0,
                 List.of(),
-                0));
+                0,
+                Map.of()),
+            Map.of());
     report = merger.report();
     return merger;
   }

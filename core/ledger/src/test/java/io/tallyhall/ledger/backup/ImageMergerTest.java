@@ -29,6 +29,7 @@ import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,7 +172,17 @@ class ImageMergerTest {
     var merger =
         new ImageMerger(
             new MergeInput(
-                work, List.of(), List.of(), 0, NOW_MS, (_, _, _) -> null, 0, List.of(), 0));
+                work,
+                List.of(),
+                List.of(),
+                0,
+                NOW_MS,
+                (_, _, _) -> null,
+                0,
+                List.of(),
+                0,
+                Map.of()),
+            Map.of());
     List<byte[]> pieces = new ArrayList<>();
     image.freeze().encode(pieces::add);
 
@@ -184,17 +195,16 @@ class ImageMergerTest {
     assertThat(merger.report().unsure).hasSize(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 800})
-  void aCutInAClusterFromBeforeFormat6StopsWhereItDid(long periodLimit) {
+  @Test
+  void aCutInAClusterFromBeforeFormat6IsNamedSinceItStoppedAtItsHolds() {
     Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     image.beginEntry(5, NOW_MS);
     LimitSpec spec = LimitSpec.of("t", PeriodKind.DAY);
     var put = new Request.PutLimit("w", "t", spec, 1_000, null, 0);
     image.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
     var cut = new Request.PutLimit("w", "t", spec, 100, null, 0);
-    Long read = periodLimit == 0 ? null : periodLimit;
-    var change = new ChangeLine("", cut, 2_000, 2_000, 2, null, read, null);
+
+    var change = new ChangeLine("", cut, 2_000, 2_000, 2, null);
     List<WorkLine> lines =
         List.of(
             new WorkLine("", "w", "charged", Amounts.of("t", 700), 3_000, Op.CHARGE),
@@ -203,18 +213,21 @@ class ImageMergerTest {
     var merger =
         new ImageMerger(
             new MergeInput(
-                work, List.of(change), List.of(), 0, 4_000, (_, _, _) -> null, 0, List.of(), 0));
+                work,
+                List.of(change),
+                List.of(),
+                0,
+                4_000,
+                (_, _, _) -> null,
+                0,
+                List.of(),
+                0,
+                Map.of()),
+            Map.of());
 
-    List<RestoreItem> items = merger.add(Bounds.ALL, piecesOf(image), Bounds.ALL);
+    merger.add(Bounds.ALL, piecesOf(image), Bounds.ALL);
 
-    if (read == null) {
-      assertThat(merger.report().undetermined.toString()).contains("a raise, grant or hold");
-    } else {
-      assertThat(merger.report().undetermined).isEmpty();
-      assertThat(items)
-          .flatMap(ImageMergerTest::countersIn)
-          .containsExactly(new BudgetCounters(0, 800, 0, 0, 5));
-    }
+    assertThat(merger.report().undetermined.toString()).contains("how much had been used and held");
   }
 
   @Test
@@ -231,15 +244,52 @@ class ImageMergerTest {
     work.note(new RestoreItem.OfRecord(added.positionFor(line.position()), NOW_MS + 1, added));
     var lost = List.of(new LostKeys(Bounds.ALL, NOW_MS + 2));
     var input =
-        new MergeInput(work, List.of(), lost, 0, NOW_MS, (_, _, _) -> null, 0, List.of(), 0);
+        new MergeInput(
+            work, List.of(), lost, 0, NOW_MS, (_, _, _) -> null, 0, List.of(), 0, Map.of());
 
-    List<RestoreItem> items = new ImageMerger(input).add(Bounds.ALL, piecesOf(image), Bounds.ALL);
+    List<RestoreItem> items =
+        new ImageMerger(input, Map.of()).add(Bounds.ALL, piecesOf(image), Bounds.ALL);
 
     assertThat(items)
         .filteredOn(RestoreItem.OfRecord.class::isInstance)
         .map(item -> ((RestoreItem.OfRecord) item).position())
         .containsExactlyInAnyOrder(
             line.position(), EndedHold.positionOf(line.position(), NOW_MS, 2));
+  }
+
+  @Test
+  void aWorkspaceThatAlwaysThrowsIsLeftOutAndSaidToBe() {
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    image.beginEntry(8, NOW_MS);
+    LimitSpec daily = LimitSpec.of("t", PeriodKind.DAY);
+    image.apply(
+        new Command.Change(
+            HOME,
+            new Request.PutLimit("w", "t", daily, 100, null, 0),
+            new Period(0, 86_400_000),
+            false));
+    var input =
+        new MergeInput(
+            new WorkLog(List.of(), key -> key),
+            List.of(),
+            List.of(),
+            0,
+            NOW_MS,
+            (_, _, _) -> null,
+            0,
+            List.of(),
+            0,
+            Map.of());
+    Fallback last = Fallback.after(new AssertionError("a fault")).next().next();
+    var merger = new ImageMerger(input, Map.of("w", last));
+
+    assertThat(merger.add(Bounds.ALL, piecesOf(image), Bounds.ALL))
+        .noneMatch(RestoreItem.OfAccountPiece.class::isInstance);
+    assertThat(merger.report().leftOut())
+        .singleElement()
+        .asString()
+        .contains("the whole workspace", "a fault");
+    assertThat(merger.report().undetermined()).hasSize(1);
   }
 
   private static List<RestoreItem> merge(Ledger... ranges) {
@@ -260,7 +310,8 @@ class ImageMergerTest {
       List<WorkLine> lines, long nowMs, MergeInput.Calendar calendar) {
     WorkLog work = new WorkLog(lines, key -> "record of " + key);
     return new ImageMerger(
-        new MergeInput(work, List.of(), List.of(), 0, nowMs, calendar, 0, List.of(), 0));
+        new MergeInput(work, List.of(), List.of(), 0, nowMs, calendar, 0, List.of(), 0, Map.of()),
+        Map.of());
   }
 
   /** Those of each period of the first limit, if the item is a whole account. */

@@ -34,9 +34,7 @@ public final class CallersLog {
   private final long lostAt;
   private final Map<KeyOutcome, WorkLine> lines = new LinkedHashMap<>();
 
-  /**
-   * The runbook asks for these where it has no {@code period_limit}, since a cut stops at holds.
-   */
+  /** The holds that billed nothing. */
   private final Map<KeyOutcome, WorkLine> releases = new LinkedHashMap<>();
 
   /** Those of a key with reports, which {@link #lines} sums up. */
@@ -80,9 +78,7 @@ public final class CallersLog {
                 change.sentAt() / MILLI,
                 done.end() / MILLI,
                 done.answer() instanceof Answer.Limit limit ? limit.version() : 0,
-                done.answer() instanceof Answer.Granted granted ? granted.periodStartMs() : null,
-                null,
-                null));
+                done.answer() instanceof Answer.Granted granted ? granted.periodStartMs() : null));
       }
     }
   }
