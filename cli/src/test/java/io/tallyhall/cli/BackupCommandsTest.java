@@ -103,10 +103,10 @@ class BackupCommandsTest {
               run(
                       fresh,
                       "fresh",
-                      "restore %s --work %s --limits %s --changes %s"
+                      "restore %s --work %s --limits %s --changes %s --accept-guesses"
                           .formatted(backup, work, limits, changes))
                   .ok())
-          .contains("what was decided after", "keys billed: 1");
+          .contains("what was decided after", "keys billed: 1", "their bills are guesses");
       Http app = caller(fresh, "fresh", appToken);
       ProcessCluster.await(
           "the old token works", () -> app.get("/v1/workspaces/hot/usage").code() == 200);
