@@ -12,4 +12,4 @@
 
 **Cost.** Each grant takes one more read, and a colleague's equal grant brings the question once. The list cannot show a grant that is still undecided, and a key that the worker typed is not looked for.
 
-**Test.** “grants once if a top-up is entered again at another address” in `testing/console/support.test.js`.
+**Since 0.8.0** [the worker types the key](../console.md#a-grants-key-is-typed), and this search is gone. The "grants once" tests of `testing/console/support.test.js` use a second browser.

@@ -15,6 +15,6 @@
 **Cost.** Two more reads, and one for each such grant. A spent twin from before yesterday brings no question.
 
 **Left, and new with this fix.** If your grant is lost on its way and a colleague grants the same amount that day, your resend replays theirs. The console says that this may be so, but one top-up of two is missing until you enter it again.
-A key that every console can find cannot also say whose it is, so the cure is a list of spent grants. We kept the fix, since an equal grant for the same customer is more often the same top-up, and a missing one can still be made while a spent one cannot be taken back. "expected to fail: makes both" shows it.
+A key that every console can find cannot also say whose it is, so the cure is a list of spent grants. We kept the fix, since an equal grant for the same customer is more often the same top-up, and a missing one can still be made while a spent one cannot be taken back.
 
-**Tests.** "asks at another address even if the first top-up is spent" and the two "settles no grant" tests in `testing/console/support.test.js`.
+**Since 0.8.0** [the worker types the key](../console.md#a-grants-key-is-typed), and this search is gone. The "grants once" tests of `testing/console/support.test.js` use a second browser.

@@ -195,18 +195,18 @@ test("grants once though the first answer is lost, and takes the grant back", as
   await press("Grant to tokens");
   await field("Amount").fill("2500");
   await field("Lasts").selectOption("never");
-  await field("Key").fill("..");
+  await field("Id of").fill("..");
   await screenshot("grant");
   await press("Review");
   await press("Confirm");
   await see("It is not known whether the change was made.");
   await page.unrouteAll({ behavior: "wait" });
-  await confirm("Add 2,500 to “tokens” of “acme”?", "This key has already granted 2,500.");
+  await confirm("Add 2,500 to “tokens” of “acme”?", "The id “..” has already granted 2,500.");
   assert.equal((await usage("tokens")).limit, 6_002_500);
   await see("next period 6,000,000");
 
   await press("Take back ..");
-  await confirm("Take back what is left", "Took back 2,500.");
+  await confirm("Take back the 2,500 left", "Took back 2,500.");
   assert.equal((await usage("tokens")).limit, 6_000_000);
 });
 
@@ -250,6 +250,7 @@ test("has nothing off the screen of a phone", async () => {
   }
   await press("Grant to tokens");
   await field("Amount").fill("5");
+  await field("Id of").fill(LONG_KEY);
   await press("Review");
   await assertFits("dialog");
   await press("Cancel");

@@ -1,7 +1,7 @@
 /** What a support worker meets when an answer is lost, a list is old, or a name was pasted. */
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { api, open, page, putLimit, see, shown, useCluster } from "./rig.js";
+import { api, open, page, putLimit, screenshot, see, shown, useCluster } from "./rig.js";
 
 useCluster(1);
 afterEach(async () => {
@@ -22,7 +22,7 @@ async function visit(workspace) {
 async function reviewGrant(amount, key) {
   await press("Grant to tokens");
   await field("Amount").fill(amount);
-  if (key) await field("Key").fill(key);
+  await field("Id of").fill(key);
   await press("Review");
 }
 
@@ -62,160 +62,98 @@ for (const [how, leave] of Object.entries(LEAVINGS)) {
         ? made([route, await route.fetch()])
         : route.continue(),
     );
-    await reviewGrant("500");
+    await reviewGrant("500", "pay-1");
     await press("Confirm");
     await leave(...(await sent));
 
-    await reviewGrant("500");
+    await reviewGrant("500", "pay-1");
     await press("Confirm");
-    await see(/granted 500\./i);
+    await see(/already granted 500\./i);
     assert.equal(await granted(how), 500);
 
     await press("Close");
-    await reviewGrant("500");
+    await reviewGrant("500", "pay-2");
     await press("Confirm");
     await see(/Granted 500\./);
     assert.equal(await granted(how), 1_000);
   });
 }
 
-test("grants once if a top-up is entered again at another address", async () => {
-  await visit("elsewhere");
-  await loseGrant("500", { arrives: true });
-  await moveTo({});
-
-  await reviewGrant("500");
-  await press("Confirm");
-  await see(/granted 500\./i);
-  assert.equal(await granted("elsewhere"), 500);
-
-  await press("Grant it again");
-  await see(/Granted 500\./);
-  assert.equal(await granted("elsewhere"), 1_000);
-});
-
-async function loseGrant(amount, { arrives }) {
+async function loseGrant(amount, key, { arrives }) {
   await page.route("**/limits/tokens/grants", async (route) => {
     if (route.request().method() !== "POST") return route.continue();
     if (arrives) await route.fetch();
     await route.abort();
   });
-  await reviewGrant(amount);
+  await reviewGrant(amount, key);
   await press("Confirm");
   await see("It is not known whether");
   await page.unrouteAll({ behavior: "wait" });
 }
 
-/** Its storage is all that differs at another address. Returns the one that it leaves. */
-async function moveTo(storage) {
-  const left = await page.evaluate((next) => {
-    const before = { ...localStorage };
-    localStorage.clear();
-    Object.assign(localStorage, next);
-    return before;
-  }, storage);
-  await page.reload();
-  return left;
+/** Brings the grant to its review in a browser of its own, and returns what confirms it. */
+async function reviewElsewhere(amount, key) {
+  const other = await page.context().browser().newPage();
+  await other.goto(page.url());
+  await other.getByRole("button", { name: "Grant to tokens" }).click();
+  await other.getByLabel("Amount").fill(amount);
+  await other.getByLabel("Id of").fill(key);
+  await other.getByRole("button", { name: "Review" }).click();
+  return async () => {
+    await other.getByRole("button", { name: "Confirm" }).click();
+    const result = await other.getByText(/granted \d/i).innerText();
+    await other.close();
+    return result;
+  };
 }
 
-test("asks at another address even if the first top-up is spent", async () => {
+test("grants once if a spent top-up is entered again in another browser", async () => {
   await visit("spent");
   await api("POST", "record", { workspace: "spent", key: "job", amounts: { tokens: 100_800 } });
-  await loseGrant("500", { arrives: true });
-  await moveTo({});
-
-  await reviewGrant("500");
-  await press("Confirm");
-  await see(/granted 500\./i);
+  await loseGrant("500", "pay-1", { arrives: true });
+  assert.match(await (await reviewElsewhere("500", "pay-1"))(), /already granted 500/);
   assert.equal(await granted("spent"), 500);
 });
 
-const grantElsewhere = (workspace, count) =>
-  api("POST", `workspaces/${workspace}/limits/tokens/grants`, {
-    key: `console-${new Date().toISOString().slice(0, 10)}-500-${count}`,
-    amount: 500,
-  });
+test("grants once if two browsers confirm one top-up", async () => {
+  await visit("twice");
+  await reviewGrant("61", "pay-1");
+  await screenshot("grant-review");
+  const confirmElsewhere = await reviewElsewhere("61", "pay-1");
+  await press("Confirm");
+  await see("Granted 61.");
+  assert.match(await confirmElsewhere(), /already granted 61/);
+  assert.equal(await granted("twice"), 61);
+});
 
-test("warns that a colleague's equal grant may stand for one that was lost", async (context) => {
+test("makes a lost grant though a colleague has granted as much", async () => {
   await visit("rivals");
-  await loseGrant("500", { arrives: false });
-  await grantElsewhere("rivals", 1);
+  await loseGrant("500", "pay-1", { arrives: false });
+  assert.equal(await (await reviewElsewhere("500", "ticket-7"))(), "Granted 500.");
   await press("Confirm");
-  await see("this may be that grant");
-
-  const total = await granted("rivals");
-  await context.test("expected to fail: makes both", { todo: "they share a key" }, () =>
-    assert.equal(total, 1_000),
-  );
+  await see("Granted 500.");
+  assert.equal(await granted("rivals"), 1_000);
 });
 
-test("makes a confirmed grant though a colleague granted as much during the question", async () => {
-  await visit("both");
-  await grantElsewhere("both", 1);
-  await reviewGrant("500");
-  await press("Confirm");
-  await see("-500-1”");
-  await grantElsewhere("both", 2);
-  await press("Grant it again");
-  await see("-500-2”");
-  await press("Grant it again");
-  await see(/Granted 500\./);
-  assert.equal(await granted("both"), 1_500);
-});
-
-for (const days of [0, 1]) {
-  test(`settles no grant that was made at another address ${days} days on`, async () => {
-    const workspace = `settling-${days}`;
-    await visit(workspace);
-    await page.evaluate((back) => {
-      const then = Date.now() - back * 86_400_000;
-      Date.now = () => then;
-    }, days);
-    await loseGrant("500", { arrives: false });
-    const first = await moveTo({});
-    await reviewGrant("500");
-    await press("Confirm");
-    await see("Granted 500.");
-
-    const sentNow = ([name, text]) => [
-      name,
-      text.replace(/"sentAt":\d+/, `"sentAt":${Date.now()}`),
-    ];
-    await moveTo(Object.fromEntries(Object.entries(first).map(sentNow)));
-    await reviewGrant("70");
-    await press("Confirm");
-    await see(/granted 500\./i);
-    assert.equal(await granted(workspace), 500);
-  });
-}
-
-test("lets an unanswered grant be forgotten, and never resends one of yesterday", async () => {
-  await visit("forgetting");
-  await page.route("**/grants", (route) =>
-    route.request().method() === "POST" ? route.abort() : route.continue(),
-  );
-  await reviewGrant("500");
-  await press("Confirm");
-  await see("It is not known whether");
-  await press("Close");
-  await page.unrouteAll({ behavior: "wait" });
-  await page.evaluate(() => {
-    const tomorrow = Date.now() + 86_400_000;
-    Date.now = () => tomorrow;
-  });
-  await reviewGrant("7");
-  assert.match(await shown(), /Add 500/);
+test("takes no grant without an id, or with an id that granted another amount", async () => {
+  await visit("nameless");
+  await reviewGrant("5", "");
   assert.equal(await page.getByRole("button", { name: "Confirm" }).count(), 0);
-  await press("Forget it");
+  await field("Id of").fill(" \u200b ");
+  await press("Review");
+  await see("needs the id of its payment or ticket");
+  await api("POST", "workspaces/nameless/limits/tokens/grants", { key: "pay-1", amount: 9 });
+  await field("Id of").fill("pay-1");
+  await press("Review");
   await press("Confirm");
-  await see("Granted 7.");
-  assert.equal(await granted("forgetting"), 7);
+  await see("Nothing was changed. That id or key has been used with other terms");
+  assert.equal(await granted("nameless"), 9);
 });
 
 test("takes no grant of 0, and no space around a grant's key", async () => {
   await visit("pasted");
   await api("POST", "workspaces/pasted/limits/tokens/grants", { key: "pay-1", amount: 5 });
-  await reviewGrant("0");
+  await reviewGrant("0", "pay-2");
   assert.match(await shown(), /at least 1/);
   await press("Cancel");
   await reviewGrant("5", "pay-1 ");

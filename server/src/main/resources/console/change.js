@@ -1,19 +1,14 @@
 /** The dialog through which every change is made: fill in, review, confirm. */
 import { call, Undecided } from "./api.js";
-import { KEY_PREFIX, keysFor } from "./grant-keys.js";
-import { forget, markSeen, mayResend, remember, unansweredAt, unseen } from "./unanswered.js";
-import { count, element, heading, instant, note, verdict } from "./widgets.js";
+import { element, heading, note, verdict } from "./widgets.js";
 
-/** @typedef {{summary: string, effect: string, method: string, path: string, body?: any, addsUp?: boolean, isAsReviewed?: () => Promise<boolean>, done: (answer: any) => string}} Change */
+/** @typedef {{summary: string, effect: string, details?: string[], method: string, path: string, body?: any, isAsReviewed?: () => Promise<boolean>, done: (answer: any) => string}} Change */
 /** @typedef {{title: string, fields: Record<string, HTMLElement>, review: () => Change}} Draft */
-/** @typedef {import("./unanswered.js").Unanswered} Unanswered */
 
 const IN_DOUBT =
   "It is not known whether the change was made. Confirm again to find out; it cannot be made twice.";
 const OVERTAKEN = "Somebody else has changed it meanwhile. Close this, and start again.";
-const NOT_SENT = "The grant that you have just entered was not sent.";
-const MAY_BE_A_COLLEAGUES =
-  "If a colleague has just granted the same amount too, this may be that grant. Yours is then still to be entered.";
+const SLOW_MS = 1_000;
 
 // A dialog is for the customer whose page it was opened on.
 addEventListener("hashchange", () => document.querySelector("dialog")?.close());
@@ -52,7 +47,7 @@ export function amountIn(field) {
 
 function newKey() {
   const words = crypto.getRandomValues(new BigUint64Array(2));
-  return `${KEY_PREFIX}${Array.from(words, (word) => word.toString(36)).join("")}`;
+  return `console-${Array.from(words, (word) => word.toString(36)).join("")}`;
 }
 
 /** @param {() => Promise<Draft>} prepare */
@@ -76,12 +71,15 @@ async function open(prepare) {
       event.preventDefault();
       problem.textContent = "";
       main.disabled = leave.disabled = true;
+      const slow = setTimeout(() => problem.replaceChildren("Waiting for the node…"), SLOW_MS);
       dialog.oncancel = (cancel) => cancel.preventDefault();
       try {
         await next?.[1]();
+        problem.textContent = "";
       } catch (error) {
         problem.textContent = /** @type {Error} */ (error).message;
       }
+      clearTimeout(slow);
       dialog.oncancel = null;
       main.disabled = leave.disabled = false;
     }
@@ -93,90 +91,23 @@ async function open(prepare) {
   /** @param {Draft} draft */
   function review(draft) {
     const change = draft.review();
-    const earlier = unansweredAt(change.path);
-    if (!earlier) {
-      offer(draft.title, change, [verdict(change.summary), note(change.effect)]);
-      return;
-    }
-    const dismiss = () => {
-      forget(earlier);
-      review(draft);
-    };
-    /** @param {string} advice */
-    const warning = (advice) => [
-      element(
-        "p",
-        { className: "warning" },
-        `First settle this grant of ${instant(new Date(earlier.sentAt).toISOString())}, whose answer was not seen:`,
-      ),
-      verdict(earlier.summary),
-      note(advice),
-      element(
-        "p",
-        {},
-        element(
-          "button",
-          { type: "button", onclick: (event) => event.detail < 2 && dismiss() },
-          "Forget it",
-        ),
-      ),
-    ];
-    if (mayResend(earlier)) {
-      offer(draft.title, { ...change, body: earlier.body }, warning(IN_DOUBT), earlier);
-    } else {
-      const advice = `It is too old to send again. Look for “${earlier.body.key}” among the grants.`;
-      show([heading(draft.title), ...warning(advice)], close());
-    }
-  }
-
-  /**
-   * @param {string} title
-   * @param {Change} change
-   * @param {Node[]} question
-   * @param {Unanswered} [earlier] if it has been sent before
-   */
-  function offer(title, change, question, earlier) {
-    const { summary, path, body, addsUp } = change;
-    const kept = addsUp ? (earlier ?? { summary, path, body, sentAt: Date.now() }) : undefined;
-    const send = sender(change, Boolean(earlier), kept);
+    const send = sender(change);
     const leave = close();
-    let mayRepeatAnother = addsUp;
-    /** @returns {Promise<void>} */
     const confirm = async () => {
       leave.textContent = "Close";
-      if (mayRepeatAnother) {
-        const { made, next } = await keysFor(path, body.amount);
-        const twins = made.includes(body.key) ? [] : unseen(path, made);
-        if (twins.length > 0) {
-          show([heading(title), ...twinWarning(twins, body.amount, earlier)], leave, [
-            "Grant it again",
-            () => {
-              markSeen(path, twins);
-              return confirm();
-            },
-          ]);
-          return;
-        }
-        // Not sooner, since a colleague may take that key while the worker thinks.
-        body.key ||= next;
-        mayRepeatAnother = false;
-      }
-      const answer = await send();
-      if (kept && dialog.open) {
-        forget(kept);
-        markSeen(path, [body.key]);
-      }
-      const mayBeAnothers = addsUp && answer.replayed && body.key.startsWith(KEY_PREFIX);
-      const notes = [
-        ...(mayBeAnothers ? [MAY_BE_A_COLLEAGUES] : []),
-        ...(earlier ? [NOT_SENT] : []),
-      ];
-      show(
-        [heading(title), verdict(change.done(answer)), ...notes.map((text) => note(text))],
-        close("Close"),
-      );
+      show([heading(draft.title), verdict(change.done(await send()))], close("Close"));
     };
-    show([heading(title), ...question], leave, ["Confirm", confirm]);
+    const details = (change.details ?? []).map((text) => element("li", {}, text));
+    show(
+      [
+        heading(draft.title),
+        verdict(change.summary),
+        note(change.effect),
+        ...(details.length > 0 ? [element("ul", {}, ...details)] : []),
+      ],
+      leave,
+      ["Confirm", confirm],
+    );
   }
 
   document.body.append(dialog);
@@ -199,43 +130,21 @@ async function open(prepare) {
 }
 
 /**
- * @param {string[]} keys
- * @param {number} amount
- * @param {Unanswered} [earlier] the grant that is being settled
- */
-function twinWarning(keys, amount, earlier) {
-  const own = earlier
-    ? "Your earlier grant was not sent again. If it is the same one, enter your new grant and choose “Forget it”."
-    : "Your grant has not been sent.";
-  return [
-    element("p", { className: "warning" }, `A console has already granted ${count(amount)}.`),
-    note(
-      `That was in another browser or at another address, under the key “${keys.at(-1)}”. ${own}`,
-    ),
-  ];
-}
-
-/**
  * Every try has the same key, so the change is made at most once.
  * @param {Change} change
- * @param {boolean} inDoubt whether an earlier try may have been made
- * @param {Unanswered} [kept] what to remember of it meanwhile
  */
-function sender({ method, path, body, isAsReviewed }, inDoubt, kept) {
+function sender({ method, path, body, isAsReviewed }) {
   const headers = method === "PUT" ? { "idempotency-key": newKey() } : undefined;
-  let mayBeMade = inDoubt;
+  let mayBeMade = false;
   return async () => {
     if (!mayBeMade && isAsReviewed && !(await isAsReviewed())) {
       throw new Error(`Nothing was changed. ${OVERTAKEN}`);
-    }
-    if (kept) {
-      remember(kept);
     }
     const answer = await call(path, {
       method,
       body,
       headers,
-      tolerated: ["forbidden", "conflict"],
+      tolerated: ["forbidden", "conflict", "mismatch"],
     }).catch((error) => {
       if (error instanceof Undecided) {
         mayBeMade = true;
@@ -245,9 +154,6 @@ function sender({ method, path, body, isAsReviewed }, inDoubt, kept) {
     });
     if (answer.ok) {
       return answer;
-    }
-    if (kept && !mayBeMade) {
-      forget(kept);
     }
     throw new Error(
       `${mayBeMade ? "The earlier try may have been made." : "Nothing was changed."} ${reason(answer, body)}`,
@@ -262,6 +168,9 @@ function sender({ method, path, body, isAsReviewed }, inDoubt, kept) {
 function reason({ status, message }, body) {
   if (status === "forbidden") {
     return "This needs a token with the scope “billing” for this workspace.";
+  }
+  if (status === "mismatch") {
+    return `That id or key has been used with other terms: ${message}.`;
   }
   if (status !== "conflict") {
     return message;

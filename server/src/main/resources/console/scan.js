@@ -17,9 +17,10 @@ const MOST_REST_MS_PER_ITEM = 1;
  * @param {string} path
  * @param {string} field
  * @param {number} mostItems
+ * @param {Record<string, string>} [options] of the list
  * @returns {() => Promise<Scanned>}
  */
-export function scan(root, path, field, mostItems) {
+export function scan(root, path, field, mostItems, options = {}) {
   /** @type {Scanned} */
   let known = { items: [], state: "reading", since: clock() };
   /** @type {Promise<void> | null} */
@@ -36,7 +37,11 @@ export function scan(root, path, field, mostItems) {
     const began = performance.now();
     since = cursor ? since : clock();
     do {
-      const query = new URLSearchParams({ page_size: PAGE_SIZE, ...(cursor && { cursor }) });
+      const query = new URLSearchParams({
+        ...options,
+        page_size: PAGE_SIZE,
+        ...(cursor && { cursor }),
+      });
       const page = await call(`${path}?${query}`);
       failure = null;
       items.push(...page[field]);
@@ -54,7 +59,8 @@ export function scan(root, path, field, mostItems) {
   }
 
   return async () => {
-    if (!reading && performance.now() >= restsUntil) {
+    const begins = !reading && performance.now() >= restsUntil;
+    if (begins) {
       reading = readOn()
         .catch((error) => {
           failure = error;
@@ -63,7 +69,8 @@ export function scan(root, path, field, mostItems) {
           reading = null;
         });
       await Promise.race([reading, new Promise((resume) => setTimeout(resume, FIRST_WAIT_MS))]);
-    } else {
+    }
+    if (!begins || reading) {
       // What is known must not pass for current once the node has stopped answering.
       await call(`${path}?page_size=1`);
     }

@@ -1,9 +1,14 @@
 /** The changes that the console can make. Each gives its button. */
 import { call, pathOf } from "../api.js";
 import { amountField, amountIn, changeButton } from "../change.js";
-import { withoutSpaces } from "../pasted.js";
+import { withoutControls, withoutSpaces } from "../pasted.js";
 import { amounts, count, element, instant } from "../widgets.js";
+import { grantsOf } from "./grants.js";
 import { describeLimit } from "./limit-terms.js";
+import { planEffects } from "./plan-review.js";
+
+const UNSEEN_PLAN =
+  "This token cannot read plans, so the new limits cannot be shown. They replace those of the last plan, and sizes that were set by hand. A lost limit's grants can then not be spent, and calls may need a subject.";
 
 /**
  * @param {string} workspace
@@ -30,25 +35,6 @@ export function resizeButton(workspace, name) {
   });
 }
 
-/**
- * @param {import("./limit-terms.js").Limit[]} limits
- * @param {{limits: Record<string, {limit: number}>}} [plan] unless the token may not read it
- */
-function newSizes(limits, plan) {
-  if (!plan) {
-    return "A size that was set by hand is replaced too.";
-  }
-  return limits
-    .filter(
-      ({ name, limit }) => Object.hasOwn(plan.limits, name) && plan.limits[name].limit !== limit,
-    )
-    .map(
-      ({ name, limit }) =>
-        `“${name}” goes from ${count(limit)} to ${count(plan.limits[name].limit)}.`,
-    )
-    .join(" ");
-}
-
 /** @param {string} workspace */
 export function planButton(workspace) {
   const path = pathOf(workspace);
@@ -62,6 +48,7 @@ export function planButton(workspace) {
     if (plans?.length === 0) {
       throw new Error("The cluster has no plans. Make one with “tallyhall plans”.");
     }
+    const before = { settings, limits, plans, grants: await grantsOf(workspace, limits) };
     const choice = plans
       ? element(
           "select",
@@ -70,19 +57,27 @@ export function planButton(workspace) {
         )
       : element("input", { required: true });
     choice.value = settings.plan ?? "";
-    /** @param {{name: string, version: number, limits: any}[]} [all] */
+    /** @param {import("./plan-review.js").Plan[]} [all] */
     const chosenOf = (all) => all?.find(({ name }) => name === choice.value);
     /** @param {number} [version] */
     const isReviewed = (version) => !plans || version === chosenOf(plans)?.version;
+    const details = () => {
+      const plan = chosenOf(plans);
+      const effects = plan ? planEffects(before, plan) : [UNSEEN_PLAN];
+      return [
+        ...(effects.length > 0 ? effects : ["Its limits stay as they are."]),
+        ...(settings.pending?.plan
+          ? [`The change to “${settings.pending.plan}” that waits is cancelled.`]
+          : []),
+      ];
+    };
     return {
       title: "Change the plan",
       fields: { Plan: choice },
       review: () => ({
         summary: `Move “${workspace}” from ${settings.plan ? `“${settings.plan}”` : "no plan"} to “${choice.value}”?`,
-        effect: `It gets that plan's limits at once, and loses the other limits of its last plan. ${newSizes(
-          limits,
-          chosenOf(plans),
-        )}${settings.pending?.plan ? ` The change to “${settings.pending.plan}” that waits is cancelled.` : ""}`,
+        effect: "This binds at once.",
+        details: details(),
         method: "PUT",
         path,
         body: { plan: choice.value, if_version: settings.version },
@@ -111,27 +106,35 @@ export function grantButton(workspace, name) {
       element("option", { value: "never" }, "Until it is spent"),
       element("option", { value: "day" }, "Until a day begins"),
     );
-    const key = element("input", { placeholder: "Optional" });
+    // Only the worker knows whether two equal grants are one top-up or two.
+    const id = element("input", { required: true, autocomplete: "off" });
     const review = () => {
       if (amountIn(amount) === 0) {
         throw new Error("A grant must be at least 1.");
       }
+      const key = withoutSpaces(withoutControls(id.value));
+      if (!key) {
+        throw new Error("A grant needs the id of its payment or ticket.");
+      }
       const expiry = lasts.value === "day" ? `${day.value}T00:00:00Z` : lasts.value;
       return {
         summary: `Add ${count(amountIn(amount))} to “${name}” of “${workspace}”?`,
-        effect: expiry
-          ? `What is unspent moves on into later periods, and ${expiry === "never" ? "never expires" : `expires at ${instant(expiry)}`}.`
-          : "What is unspent ends with this period.",
+        effect: `${
+          expiry
+            ? `What is unspent moves on into later periods, and ${expiry === "never" ? "never expires" : `expires at ${instant(expiry)}`}.`
+            : "What is unspent ends with this period."
+        } The id “${key}” grants once on this limit, even if it is entered again.`,
         method: "POST",
         path: `${pathOf(workspace)}/limits/${name}/grants`,
-        addsUp: true,
         body: {
-          key: withoutSpaces(key.value),
+          key,
           amount: amountIn(amount),
           ...(expiry && { expires_at: expiry }),
         },
         done: (/** @type {any} */ answer) =>
-          `${answer.replayed ? "This key has already granted" : "Granted"} ${count(answer.amount)}.`,
+          answer.replayed
+            ? `The id “${key}” has already granted ${count(answer.amount)}. It was not granted again.`
+            : `Granted ${count(answer.amount)}.`,
       };
     };
     return {
@@ -140,7 +143,7 @@ export function grantButton(workspace, name) {
         Amount: amount,
         Lasts: lasts,
         "Day, in UTC": day,
-        "Key, such as a payment's id": key,
+        "Id of the payment or ticket": id,
       },
       review,
     };
@@ -153,17 +156,28 @@ export function grantButton(workspace, name) {
  * @param {string} key
  */
 export function takeBackButton(workspace, name, key) {
-  return changeButton("Take back…", `Take back ${key}`, async () => ({
-    title: "Take a grant back",
-    fields: {},
-    review: () => ({
-      summary: `Take back what is left of “${key}” from “${name}” of “${workspace}”?`,
-      effect: "Open holds stay good. This key cannot grant again.",
-      method: "DELETE",
-      path: `${pathOf(workspace)}/limits/${name}/grants/-?${new URLSearchParams({ key })}`,
-      done: (answer) => `Took back ${count(answer.amount)}.`,
-    }),
-  }));
+  const path = `${pathOf(workspace)}/limits/${name}/grants`;
+  return changeButton("Take back…", `Take back ${key}`, async () => {
+    /** @type {{grants: {key: string, left: number}[]}} */
+    const { grants } = await call(path);
+    // What open holds may still spend counts as left, but not as taken back.
+    const left = grants.find((grant) => grant.key === key)?.left ?? 0;
+    return {
+      title: "Take a grant back",
+      fields: {},
+      review: () => ({
+        summary: `Take back the ${count(left)} left of “${key}” from “${name}” of “${workspace}”?`,
+        effect:
+          "Open holds stay good, and whatever they do not spend of it is taken back when they end. This id cannot grant again.",
+        method: "DELETE",
+        path: `${path}/-?${new URLSearchParams({ key })}`,
+        done: ({ amount }) =>
+          amount < left
+            ? `The grant is taken back. Open holds have ${count(left - amount)} of it, or have just spent that. The customer keeps only what they spend.`
+            : `Took back ${count(amount)}.`,
+      }),
+    };
+  });
 }
 
 /**

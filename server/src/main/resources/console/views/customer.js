@@ -1,9 +1,9 @@
 /** The top of a workspace's page: its plan, limits and grants. */
-import { call, pathOf } from "../api.js";
 import { address, element, heading, instant, note, remark, table } from "../widgets.js";
 import { grantButton, planButton, resizeButton, takeBackButton } from "./changes.js";
+import { grantsOf } from "./grants.js";
 import { describeLimit, takesGrants } from "./limit-terms.js";
-import { usageTable } from "./usage.js";
+import { pastUsageTable, usageTable } from "./usage.js";
 
 /** @typedef {import("./limit-terms.js").Limit} Limit */
 /** @typedef {{from: string, plan?: string, refused?: string}} Pending */
@@ -50,7 +50,7 @@ export function customer(workspace, settings, limits, usage) {
       buttons,
     ),
     ...(removed.length > 0
-      ? [heading("Limits that were removed or replaced"), usageTable(removed, [])]
+      ? [heading("Limits that were removed or replaced"), pastUsageTable(removed)]
       : []),
     ...(ofSubjects.length > 0 ? subjects : []),
     ...(settings.itemise
@@ -80,20 +80,13 @@ function warnings({ suspended, pending }) {
  * @param {Limit[]} limits
  */
 export async function grantList(workspace, limits) {
-  const lists = await Promise.all(
-    limits.filter(takesGrants).map(async ({ name }) => {
-      const { grants = [] } = await call(`${pathOf(workspace)}/limits/${name}/grants`, {
-        tolerated: ["not_found"],
-      });
-      return grants.map((/** @type {object} */ grant) => ({ ...grant, name }));
-    }),
-  );
-  const grants = table(lists.flat(), {
+  const all = await grantsOf(workspace, limits);
+  const grants = table(all, {
     Grant: ({ key, name }) => remark(key, `on ${name}`),
     Amount: (grant) => grant.amount,
     Left: (grant) => grant.left,
     Expires: (grant) => instant(grant.expires_at),
     "": ({ name, key }) => (key === "rollover" ? "" : takeBackButton(workspace, name, key)),
   });
-  return lists.flat().length > 0 ? [heading("Grants and credit"), grants] : [];
+  return all.length > 0 ? [heading("Grants and credit"), grants] : [];
 }

@@ -3,6 +3,7 @@ import { call, pathOf } from "../api.js";
 import { patch } from "../patch.js";
 import {
   amountOf,
+  clock,
   count,
   element,
   heading,
@@ -67,13 +68,14 @@ export function historyPlot(workspace) {
     const group = label.value.trim();
     const query = new URLSearchParams({ by: by.value || "day", ...(group && { group }) });
     readAt = performance.now();
+    const asOf = `Read at ${clock()}, and again every ${READ_EVERY_MS / 1_000} s, so it may lag the figures above.`;
     const drawn =
       group && !LABEL_NAME.test(group)
         ? [note("A label's name has only small letters, digits, “_”, “.” and “-”.")]
         : await call(`${pathOf(workspace)}/usage/history?${query}`).then(
             ({ history }) => {
               hasHistory ||= history.length > 0;
-              return draw(history, group, by.value ? HOURS : DAYS);
+              return [note(asOf), ...draw(history, group, by.value ? HOURS : DAYS)];
             },
             (error) => [
               element("p", { className: "warning" }, `This could not be read. ${error.message}`),

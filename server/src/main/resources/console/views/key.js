@@ -13,6 +13,7 @@ import {
   verdict,
 } from "../widgets.js";
 import { refundButton } from "./changes.js";
+import { isDeleted } from "./no-workspace.js";
 
 const MAX_RECORD_KEYS = 32;
 const MAX_SKIPPED_RECORD_KEYS = 3;
@@ -83,7 +84,7 @@ async function describe(workspace, key) {
     return grants;
   }
   // A workspace that exists is the one meant, and the name without spaces another customer's.
-  const exists = granted.status !== "not_found";
+  const exists = granted.status !== "not_found" || (await isDeleted(workspace));
   const trimmed = {
     workspace: exists ? workspace : withoutSpaces(workspace),
     key: withoutSpaces(key),
@@ -104,7 +105,7 @@ async function describe(workspace, key) {
       ...(await describe(trimmed.workspace, trimmed.key)),
     ];
   }
-  return granted.status === "not_found"
+  return !exists
     ? [
         verdict(`There is no workspace named “${workspace}”.`),
         note("Check its spelling and letter case. This says nothing about the key."),
@@ -226,8 +227,8 @@ function outcome(found, held) {
       return `Charged once: ${amounts(found.billed)}, on a hold of ${asked}.${excess(found)}`;
     case "open":
       return held
-        ? `Not charged yet: ${amounts(held)} are held.`
-        : `Not charged yet: ${asked} were reserved, and the hold may have grown since.`;
+        ? `Not charged yet: ${amounts(held)} are held.${soFar(found)}`
+        : `Not charged yet: ${asked} were reserved, and the hold may have grown since.${soFar(found)}`;
     case "released":
       return `Not charged under this key: the hold of ${asked} was released.`;
     case "expired":
@@ -241,6 +242,13 @@ function outcome(found, held) {
     default:
       return `Recorded as ${found.hold ?? found.decision}.`;
   }
+}
+
+/** @param {{reported?: import("../api.js").Amounts}} found */
+function soFar({ reported }) {
+  return reported && Object.values(reported).some((amount) => amount > 0)
+    ? ` Its work has reported ${amounts(reported)}, which will be charged unless the hold is released.`
+    : "";
 }
 
 /** @param {any} found */

@@ -68,7 +68,7 @@ export const keyspaceView = (parameters) => {
     }
     if (workspace && missing) {
       lists.hidden = true;
-      patch(chart, ...noWorkspace("keyspace", workspace));
+      patch(chart, ...(await noWorkspace("keyspace", workspace)));
       return;
     }
     lists.hidden = ranges.length === 0;

@@ -1,6 +1,6 @@
 import { count } from "../widgets.js";
 
-/** @typedef {{name: string, limit: number, meter: string, period: string, time_zone: string, every?: number, sliding?: boolean, soft?: boolean, per?: string, rollover?: number, alert_at?: number[]}} Limit */
+/** @typedef {{name: string, limit: number, meter: string, period: string, time_zone: string, anchor?: string, every?: number, sliding?: boolean, soft?: boolean, per?: string, rollover?: number, alert_at?: number[]}} Limit */
 
 /**
  * All but its name and size, such as "tokens in any 5 seconds, for each subject".

@@ -5,7 +5,7 @@ import { scan } from "../scan.js";
 import { address, addressForm, count, element, heading, note, pager, table } from "../widgets.js";
 import { describeLimit } from "./limit-terms.js";
 import { noWorkspace } from "./no-workspace.js";
-import { gauge, taken, usageTable } from "./usage.js";
+import { gauge, size, takenAfterRefunds, usageTable } from "./usage.js";
 
 /** @typedef {import("./limit-terms.js").Limit} Limit */
 /** @typedef {import("./usage.js").Usage} Usage */
@@ -26,7 +26,7 @@ export const subjectView = (parameters) => {
     const { limits } = await call(`${pathOf(workspace)}/limits`, { tolerated: ["not_found"] });
     largest.root.hidden = !limits || Boolean(subject);
     if (!limits) {
-      patch(result, ...noWorkspace("subject", workspace));
+      patch(result, ...(await noWorkspace("subject", workspace)));
     } else if (subject) {
       patch(
         result,
@@ -90,11 +90,12 @@ function largestSubjects(workspace, wanted) {
       Subject: ({ subject }) =>
         element("a", { href: address("subject", { workspace, subject }) }, subject),
       Taken: ({ usage }) => gauge(usage),
-      Size: ({ usage }) => usage.limit,
+      Size: ({ usage }) => size(usage, false),
       Used: ({ usage }) => usage.in_window ?? usage.used ?? 0,
       Held: ({ usage }) => usage.held,
       Remaining: ({ usage }) => usage.remaining,
       Overage: ({ usage }) => usage.overage,
+      Refunded: ({ usage }) => usage.refunded,
     });
     patch(list, rows);
   }
@@ -117,7 +118,7 @@ function largestSubjects(workspace, wanted) {
           usage: usage.find((/** @type {Usage} */ row) => row.name === by.name),
         }))
         .filter(({ usage }) => usage)
-        .sort((a, b) => taken(b.usage) - taken(a.usage));
+        .sort((a, b) => takenAfterRefunds(b.usage) - takenAfterRefunds(a.usage));
       draw();
     }
     const links = limits.map(({ name }) =>
@@ -134,7 +135,9 @@ function largestSubjects(workspace, wanted) {
     return [
       heading("Subjects, the largest first"),
       element("div", { className: "buttons" }, "By the limit", ...links),
-      note(`It counts ${describeLimit(by)}. Read from ${since} on.`),
+      note(
+        `It counts ${describeLimit(by)}. The order is by work and holds, less refunds. Read from ${since} on.`,
+      ),
       ...(state === "whole" ? [] : [element("p", { className: "warning" }, gap)]),
     ];
   }

@@ -2,7 +2,7 @@ import { count, element, instant, remark, table } from "../widgets.js";
 import { describeLimit } from "./limit-terms.js";
 
 /** @typedef {import("./limit-terms.js").Limit} Limit */
-/** @typedef {{name: string, meter: string, limit: number, used?: number, in_window?: number, held: number, remaining: number, overage: number, refunded: number, next_limit?: number, deleted?: boolean, period_start: string | null, period_end: string | null}} Usage */
+/** @typedef {{name: string, meter: string, limit: number, used?: number, in_window?: number, held: number, remaining: number, overage: number, refunded: number, next_limit?: number, deleted?: boolean, final: boolean, period_start: string | null, period_end: string | null}} Usage */
 
 /**
  * Its work and its holds together.
@@ -12,14 +12,58 @@ export function taken(row) {
   return (row.in_window ?? row.used ?? 0) + row.overage + row.held;
 }
 
+/**
+ * A refund lowers no usage, but is counted beside it. A window counts none.
+ * @param {Usage} row
+ */
+export function takenAfterRefunds(row) {
+  return row.in_window === undefined ? Math.max(0, taken(row) - row.refunded) : taken(row);
+}
+
 /** @param {Usage} row */
 export function gauge(row) {
+  const max = Math.max(0, row.limit - (taken(row) - takenAfterRefunds(row)));
   return element("meter", {
-    max: row.limit,
-    low: 0.8 * row.limit,
-    high: 0.99 * row.limit,
+    max,
+    low: 0.8 * max,
+    high: 0.99 * max,
     optimum: 0,
-    value: taken(row),
+    value: takenAfterRefunds(row),
+  });
+}
+
+/**
+ * A period's size, and why it differs from the limit's own.
+ * @param {Usage} row
+ * @param {boolean} takesCredit
+ */
+export function size(row, takesCredit) {
+  const reasons = row.refunded > 0 ? ["with any room from refunds"] : [];
+  if (row.next_limit !== undefined) {
+    const next = count(row.next_limit);
+    reasons.push(
+      row.period_end
+        ? `next period ${next}${takesCredit ? ", plus any credit" : ""}`
+        : `falls to ${next}`,
+    );
+  }
+  return reasons.length > 0 ? remark(row.limit, reasons.join("; ")) : row.limit;
+}
+
+/**
+ * For limits that admit nothing more, so that only their bill matters.
+ * @param {Usage[]} usage
+ */
+export function pastUsageTable(usage) {
+  return table(usage, {
+    Limit: (row) => remark(row.name, row.meter),
+    From: (row) => (row.period_start ? instant(row.period_start) : "–"),
+    Until: (row) => (row.period_end ? instant(row.period_end) : "–"),
+    Used: (row) => row.used ?? "–",
+    Held: (row) => row.held,
+    Overage: (row) => row.overage,
+    Refunded: (row) => row.refunded,
+    Final: (row) => (row.final ? "yes" : "not yet"),
   });
 }
 
@@ -36,15 +80,7 @@ export function usageTable(usage, limits, buttons) {
   return table(rows, {
     Limit: (row) => remark(row.name, row.terms ? describeLimit(row.terms) : row.meter),
     Taken: gauge,
-    Size: (row) =>
-      row.next_limit === undefined
-        ? row.limit
-        : remark(
-            row.limit,
-            row.period_end
-              ? `next period ${count(row.next_limit)}, plus any credit`
-              : `falls to ${count(row.next_limit)}`,
-          ),
+    Size: (row) => size(row, !row.terms?.per),
     Used: (row) => {
       if (row.in_window !== undefined) {
         return remark(row.in_window, "in the window");

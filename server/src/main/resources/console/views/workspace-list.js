@@ -31,7 +31,7 @@ export function workspaceList() {
     results,
     pages.root,
   );
-  const read = scan(root, "workspaces", "workspaces", MOST_NAMES);
+  const read = scan(root, "workspaces", "workspaces", MOST_NAMES, { include_deleted: "true" });
   /** @type {import("../scan.js").Scanned | null} */
   let known = null;
   /** @type {string[]} */
@@ -51,7 +51,7 @@ export function workspaceList() {
     patch(
       results,
       known?.state === "whole"
-        ? note(`Read from ${known.since} on.`)
+        ? note(`Read from ${known.since} on. Deleted workspaces are listed too.`)
         : element("p", { className: "warning" }, gap),
       list,
     );

@@ -14,9 +14,9 @@ import {
   note,
   remark,
   table,
-  verdict,
 } from "../widgets.js";
 import { customer, grantList } from "./customer.js";
+import { deletedWorkspace } from "./deleted-workspace.js";
 import { historyPlot } from "./history.js";
 import { noWorkspace } from "./no-workspace.js";
 import { workspaceList } from "./workspace-list.js";
@@ -125,10 +125,10 @@ function workspaceDetails(workspace) {
         call(path + part, { tolerated: ["not_found"] }),
       ),
     );
-    root.hidden = !usage || !limits || !settings.ok;
+    root.hidden = !usage || !limits || !settings.ok || Boolean(settings.deleted);
     if (root.hidden) {
       return settings.deleted
-        ? [verdict(`The workspace “${workspace}” is deleted.`)]
+        ? deletedWorkspace(workspace, settings, usage ?? [])
         : noWorkspace("workspace", workspace);
     }
     // The lists take a call for each range, so a long read goes on through several refreshes.
