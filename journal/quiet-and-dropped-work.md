@@ -26,8 +26,8 @@ Work that has a thread or a task to itself cannot be dropped, so its scope never
 A Python generator can be asked. It waits for its reader only if its frame has no caller and its last instruction was a `yield`. We had rejected this once, because a suspended async generator may be waiting for its model.
 The bytecode tells the two apart, since the `RESUME` that follows says whether it was a `yield` or an `await`. Generators behind `contextlib` are skipped, because they wait at a `yield` while the real block runs.
 
-The client looks every 0.7 s, and may miss a generator that runs only for instants between the reads of a slow reader. Such a generator is safe as long as it calls `use` once a minute. One that has counted nothing gets 15 minutes.
-One that counts its prompt, then nothing, and whose reader is so slow that every look for a minute finds it waiting, is stopped wrongly. Its work is still billed.
+The client looks every 0.7 s. Our first version asked only where the generator was, and so missed one behind a slow reader, which runs only for instants. It now also compares the identities of the generator's variables between looks, which each chunk changes.
+A generator that passes its chunks on with `yield from` changes none. If it has counted something, and every look for a minute finds it waiting, it is stopped wrongly, though its work is still billed. One that has counted nothing gets 15 minutes.
 
 A promise or a future that will never end looks just like one that waits. These get 15 minutes, which is a judgement and not a measurement: a dropped one costs only denials for that time, and a wrong stop costs the work.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from collections.abc import AsyncIterator, Generator, Iterator
 from contextlib import contextmanager
 
@@ -64,6 +65,24 @@ def test_an_async_generator_is_stopped_at_a_yield_but_not_at_an_await(script: Sc
     with pytest.raises(Refused, match="must stop"):
         asyncio.run(read())
     assert bills(script) == [1, 3]
+
+
+def test_a_generator_behind_a_slow_reader_keeps_its_hold(
+    script: Script, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It runs only between the client's looks, and gives its usage last."""
+    monkeypatch.setattr(_scope, "UNREAD_SECONDS", 2)
+
+    def reply() -> Iterator[str]:
+        with script.client().stream_reservation("w", NINE, ttl=TTL) as hold:
+            hold.use("tokens", 1)
+            for chunk in [f"word {index}" for index in range(200)]:  # noqa: UP028
+                yield chunk
+            hold.use("tokens", 8)
+
+    for _ in reply():
+        time.sleep(0.02)
+    assert bills(script) == [9]
 
 
 def test_a_scope_in_a_context_manager_belongs_to_the_block_that_uses_it(script: Script) -> None:

@@ -15,17 +15,29 @@ _IS_GENERATOR = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 _AFTER_YIELD, _AFTER_YIELD_FROM, _PLACE_BITS = 1, 2, 3
 
 
-def enclosing_generator() -> FrameType | None:
-    """The frame of the `with` statement that is opening a scope, if it is a generator's."""
+class WatchedGenerator:
+    def __init__(self, frame: FrameType) -> None:
+        self._frame = frame
+        self._variables: list[int] = []
+
+    def is_unread(self) -> bool:
+        """Whether it waits at a `yield`, and shows no sign of having run since the last call.
+
+        Behind a slow reader it runs only for instants, but each chunk changes its variables.
+        """
+        frame = self._frame
+        if frame.f_back or not _yields_at(frame.f_code, frame.f_lasti):
+            return False
+        before, self._variables = self._variables, [*map(id, list(frame.f_locals.values()))]
+        return before in ([], self._variables)
+
+
+def enclosing_generator() -> WatchedGenerator | None:
+    """The function whose `with` statement is opening a scope, if it is a generator."""
     frame: FrameType | None = sys._getframe(1)
     while frame and (_is_in(frame, "tallyhall", "contextlib") or _is_context_manager(frame)):
         frame = frame.f_back
-    return frame if frame and frame.f_code.co_flags & _IS_GENERATOR else None
-
-
-def awaits_reader(generator: FrameType) -> bool:
-    """False while it runs, and while it waits at an `await` of its own."""
-    return generator.f_back is None and _yields_at(generator.f_code, generator.f_lasti)
+    return WatchedGenerator(frame) if frame and frame.f_code.co_flags & _IS_GENERATOR else None
 
 
 def _is_in(frame: FrameType, *packages: str) -> bool:
@@ -40,6 +52,7 @@ def _is_context_manager(frame: FrameType) -> bool:
 
 @functools.lru_cache(maxsize=256)
 def _yields_at(code: CodeType, offset: int) -> bool:
+    """False at an `await`, where it waits for its own work."""
     for instruction in dis.get_instructions(code):
         if instruction.opname == "RESUME" and instruction.offset >= offset:
             return (instruction.arg or 0) & _PLACE_BITS in (_AFTER_YIELD, _AFTER_YIELD_FROM)

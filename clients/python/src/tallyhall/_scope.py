@@ -16,14 +16,14 @@ from typing import Any
 from tallyhall._answers import UNDECIDED, Amounts, Answer, Bill, Refused, Usage
 from tallyhall._call import Call
 from tallyhall._calls import BUILD
-from tallyhall._generators import awaits_reader, enclosing_generator
+from tallyhall._generators import enclosing_generator
 from tallyhall._resending import Resender, Steps
 from tallyhall._runner import Send, background
 from tallyhall._scope_log import DETAILS, ScopeLog
 from tallyhall._tally import Tally, was_released
 
 # A generator that nobody reads for this long, or a time to live, is stopped. Until it has counted
-# something, a slow reader cannot be told from none, so it gets as long as a model may need.
+# something, its usage may be yet to come, so it gets as long as a model may need.
 UNREAD_SECONDS, UNREAD_SECONDS_WITHOUT_WORK = 60.0, 900.0
 # A kill may lose a second of work, of which some is slack for a copy, a late timer and the way.
 REPORT_SECONDS = 0.7
@@ -190,7 +190,7 @@ class Scope:
         yield from self._extend_until_settled()
 
     def _is_abandoned(self, now: float) -> bool:
-        if not (self.tally.counts and self._generator and awaits_reader(self._generator)):
+        if not (self.tally.counts and self._generator and self._generator.is_unread()):
             self._ran_at = now
             return False
         patience = (
