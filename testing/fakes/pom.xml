@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tallyhall-fakes</artifactId>
-  <description>Simulated time, and a disk that fails in seeded ways</description>
+  <description>Simulated time, a disk that fails in seeded ways, and a count of steps</description>
   <dependencies>
     <dependency>
       <groupId>io.tallyhall</groupId>

@@ -79,7 +79,10 @@ public final class PartyBudgets {
               needs.held(account, line),
               needs.asked(account, line),
               key);
-      if (shortfall == 0 && needs.use().holds() && limit.spec().soft() && ledger.usesFormat8()) {
+      if (shortfall == 0
+          && needs.use().holds()
+          && ledger.usesFormat8()
+          && LimitKind.ofOneCounter(limit.spec()).isSoft()) {
         shortfall = shortfallOfSoftHolds(limit, period, needs.asked(account, line), key);
       }
       if (shortfall == LimitKind.DENIED) {

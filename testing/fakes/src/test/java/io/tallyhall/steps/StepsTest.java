@@ -1,4 +1,4 @@
-package io.tallyhall.platform.fake;
+package io.tallyhall.steps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;

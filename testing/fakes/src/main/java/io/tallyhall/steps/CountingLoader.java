@@ -1,4 +1,4 @@
-package io.tallyhall.platform.fake;
+package io.tallyhall.steps;
 
 import static java.lang.constant.ConstantDescs.MTD_void;
 

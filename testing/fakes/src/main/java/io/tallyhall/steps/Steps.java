@@ -1,4 +1,4 @@
-package io.tallyhall.platform.fake;
+package io.tallyhall.steps;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
