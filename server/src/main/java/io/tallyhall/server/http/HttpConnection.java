@@ -110,8 +110,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (part.decoderResult().isFailure()) {
       endRequests(
           Responses.refusal(
-              Status.INVALID,
-              "the request must be HTTP/1.1, with at most 4 KiB of URL and 8 KiB of headers"));
+              Status.INVALID, RequestDecoder.ruleBrokenBy(part.decoderResult().cause())));
     } else if (part instanceof HttpContent content) {
       exchange.append(content.content());
       if (part instanceof LastHttpContent) {
