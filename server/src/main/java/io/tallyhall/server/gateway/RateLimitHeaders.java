@@ -28,6 +28,9 @@ public final class RateLimitHeaders {
   /** So many calls earn one read more. */
   static final int CALLS_PER_READ = 32;
 
+  /** The largest integer that a structured field may have. */
+  private static final long MOST_SHOWN = 999_999_999_999_999L;
+
   private static final long REFRESH_MS = 750;
   private static final Per[] LEVELS = Per.values();
 
@@ -145,7 +148,10 @@ public final class RateLimitHeaders {
     return figures;
   }
 
-  /** Names each meter's tightest limit. */
+  /**
+   * Names each meter's tightest limit. Of those that are equally tight, or too tight for another
+   * such call, it is the one that binds longest.
+   */
   private static String describe(
       List<Figures> levels, Amounts amounts, Answer decision, long decidedAtMs) {
     StringBuilder header = new StringBuilder();
@@ -162,7 +168,12 @@ public final class RateLimitHeaders {
               decision instanceof Answer.Denied denied && denied.limit().equals(limit.name());
           long left =
               denies ? Math.min(figures.left[i], amounts.value(meter) - 1) : figures.left[i];
-          if (left < least && limit.meter().equals(amounts.meter(meter))) {
+          boolean isTie = left == least || Math.max(left, least) < amounts.value(meter);
+          if (limit.meter().equals(amounts.meter(meter))
+              && (tightest == null
+                  || (isTie && wholeAtMs(limit) != wholeAtMs(tightest)
+                      ? wholeAtMs(limit) > wholeAtMs(tightest)
+                      : left < least))) {
             tightest = limit;
             least = left;
           }
@@ -173,14 +184,17 @@ public final class RateLimitHeaders {
             .append(header.isEmpty() ? "\"" : ", \"")
             .append(tightest.name())
             .append("\";r=")
-            .append(Math.max(0, least));
-        long wholeAtMs =
-            tightest.window() == null ? tightest.periodEndMs() : tightest.window().leavesAtMs();
+            .append(Math.clamp(least, 0, MOST_SHOWN));
+        long wholeAtMs = wholeAtMs(tightest);
         if (wholeAtMs != Answer.NEVER) {
           header.append(";t=").append(Math.max(1, Math.ceilDiv(wholeAtMs - decidedAtMs, 1_000)));
         }
       }
     }
     return header.toString();
+  }
+
+  private static long wholeAtMs(LimitUsage limit) {
+    return limit.window() == null ? limit.periodEndMs() : limit.window().leavesAtMs();
   }
 }

@@ -10,6 +10,8 @@ import io.tallyhall.api.Request.Decide;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RateLimitHeadersTest {
   private static final Decide CHARGE = Decide.charge("acme", "k", Amounts.of("requests", 2));
@@ -40,6 +42,29 @@ class RateLimitHeadersTest {
     assertThat(headers.after(CHARGE.by(ann), new Answer.Denied(1_000, "all", 60_000, false)))
         .isCompletedWithValue("\"all\";r=1;t=59");
     assertThat(cluster.unanswered).isEmpty();
+  }
+
+  private static LimitUsage limit(String name, long left, long endMs) {
+    return new LimitUsage(name, "requests", left, 0, 0, left, 0, endMs, false, false, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, year, 0, 3600",
+    "9, 9, year, 9, 3600",
+    "0, 1, year, 1, 3600",
+    "1, 2, hour, 1, 60",
+    "9007199254740990, 9007199254740991, hour, 999999999999999, 60"
+  })
+  void itNamesTheLimitThatBindsLongestInAtMostFifteenDigits(
+      long ofHour, long ofYear, String name, long left, long seconds) {
+    var limits = List.of(limit("hour", ofHour, 60_000), limit("year", ofYear, 3_600_000));
+    for (List<LimitUsage> order : List.of(limits, limits.reversed())) {
+      var header = new RateLimitHeaders(cluster).after(CHARGE, new Answer.Allowed(0, null, false));
+      cluster.answer(new Answer.Usage(order));
+
+      assertThat(header).isCompletedWithValue("\"" + name + "\";r=" + left + ";t=" + seconds);
+    }
   }
 
   @Test
