@@ -9,6 +9,32 @@ static_resources:
               typed_config:
                 "@type": type.googleapis.com/envoy.extensions.filters.network.http_connection_manager.v3.HttpConnectionManager
                 stat_prefix: application
+                # Run `tallyhall bill-log` on this file.
+                access_log:
+                  # It refunds each request that was charged and never reached the application.
+                  - name: envoy.access_loggers.file
+                    filter: { response_flag_filter: { flags: [UF, UH, UO] } }
+                    typed_config:
+                      "@type": type.googleapis.com/envoy.extensions.access_loggers.file.v3.FileAccessLog
+                      path: /var/log/envoy/tallyhall.log
+                      log_format:
+                        json_format:
+                          time: "%START_TIME%"
+                          workspace: acme
+                          refund: "%REQ(tallyhall-key)%"
+                  # It bills the amount that your application gives in the header Tallyhall-Tokens.
+                  - name: envoy.access_loggers.file
+                    typed_config:
+                      "@type": type.googleapis.com/envoy.extensions.access_loggers.file.v3.FileAccessLog
+                      path: /var/log/envoy/tallyhall.log
+                      log_format:
+                        json_format:
+                          # Not x-request-id or STREAM_ID, which a user may choose.
+                          id: "%UNIQUE_ID%"
+                          time: "%START_TIME%"
+                          workspace: acme
+                          subject: "%DYNAMIC_METADATA(envoy.filters.http.jwt_authn:user:sub)%"
+                          amounts: { tokens: "%RESP(tallyhall-tokens)%" }
                 route_config:
                   virtual_hosts:
                     - name: application
@@ -73,6 +99,13 @@ static_resources:
 
     - name: tallyhall
       connect_timeout: 1s
+      # Each request makes one call, which ends within the timeout above. The default of 1,024 calls
+      # for all workspaces together would let one that stalls shut the others out.
+      circuit_breakers:
+        thresholds:
+          - max_requests: 1000000000
+            max_pending_requests: 1000000000
+            max_connections: 1000000000
       load_assignment:
         cluster_name: tallyhall
         endpoints:

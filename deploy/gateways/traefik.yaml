@@ -4,7 +4,7 @@ http:
   routers:
     application:
       rule: PathPrefix(`/`)
-      middlewares: [sign-in, name-the-charge, charge, hide-the-token]
+      middlewares: [sign-in, application-is-up, name-the-charge, charge, hide-the-token]
       service: application
 
   middlewares:
@@ -12,6 +12,13 @@ http:
       basicAuth:
         usersFile: /etc/tallyhall/users
         headerField: Tallyhall-Subject
+
+    # Traefik cannot take a charge back, so it charges nothing while the application is down.
+    # Give any path that your application answers with 200.
+    application-is-up:
+      forwardAuth:
+        address: http://10.0.1.1:8000/health
+        authRequestHeaders: [Tallyhall-Subject]
 
     # It overwrites each other header that the gate is sent. An empty value removes one.
     name-the-charge:

@@ -1,7 +1,7 @@
-"""A request that the shipped nginx settings turn away with 503 must not stay on the invoice.
+"""With the shipped nginx settings, what is billed must equal what was served.
 
-20 users call while the disks of two nodes stall for 10 s, which is longer than nginx goes on
-trying. CONTROL=1 stalls nothing.
+20 users call while the disks of two nodes stall for 4 s, and again while they stall for 10 s, which
+is longer than nginx goes on trying. CONTROL=1 stalls nothing.
 """
 
 import collections
@@ -17,11 +17,6 @@ api.limit("acme", "requests", 10**6)
 served = serve()
 nginx(api, api.token("proxy", "decide"))
 require(all(visit()[0] == 200 for _ in range(9)), "nginx serves nobody")
-for node in () if CONTROL else (0, 1):
-    api.call("POST", "/v1/testing/slow", {"disk_ms": 10_000, "for_ms": 10_000}, node=node)
-codes = collections.Counter(at_once(lambda _: visit()[0], range(20), 20))
-require(CONTROL or codes[503], f"nobody was turned away: {codes}")
-time.sleep(10)
 
 
 def unserved():
@@ -29,5 +24,16 @@ def unserved():
     return row["used"] - row["refunded"] - len(served)
 
 
-eventually(lambda: unserved() == 0, 10)
-verdict(f"{unserved()} of {codes[503]} requests that got 503 are billed", unserved() != 0)
+def stall(ms):
+    for node in () if CONTROL else (0, 1):
+        api.call("POST", "/v1/testing/slow", {"disk_ms": ms, "for_ms": ms}, node=node)
+    codes = collections.Counter(at_once(lambda _: visit()[0], range(20), 20))
+    time.sleep(10)
+    eventually(lambda: unserved() == 0, 10)
+    print(f"after a stall of {ms} ms: {dict(codes)}")
+    return codes[503], unserved()
+
+
+(_, after_short), (turned_away, after_long) = stall(4_000), stall(10_000)
+require(CONTROL or turned_away, "nobody was turned away")
+verdict(f"billed less served is {after_short}, and then {after_long}", after_short or after_long)

@@ -1,4 +1,4 @@
-"""An orderly restart must not lose the work that Envoy reports meanwhile.
+"""An orderly restart must not turn away the requests that Envoy charges meanwhile.
 
 docs/operations.md: "The node hands over its work before it exits". A caller follows
 deploy/gateways/envoy.yaml: it takes the healthy nodes in turn, checks their health at that file's
@@ -21,15 +21,15 @@ interval = float(re.search(r"\binterval: ([\d.]+)s", settings)[1])
 cluster, api = secured()
 api.limit("acme", "tokens", 10**6)
 token = api.token("proxy", "decide")
-turns, sent = itertools.count(), 0
+turns, sent, allowed = itertools.count(), 0, 0
 
 
-def is_taken(node):
+def is_allowed(node):
     try:
         proxy = Grpc(api, token, node)
-        proxy.begin({"workspace": "acme", "op": "record", "meter": "tokens", "hits": 1})
+        stream = proxy.begin({"workspace": "acme", "meter": "tokens"})
         proxy.finish(3)
-        return True
+        return proxy.bodies.get(stream, b"")[5:7] == b"\x08\x01"
     except OSError:
         return False
 
@@ -42,8 +42,8 @@ for check in range(round(15 / interval)):
         healthy = [1, 2] if CONTROL else healthy
         cluster.signal(signal.SIGTERM, 0)
     while time.time() < began + interval:
-        any(
-            is_taken(healthy[next(turns) % len(healthy)])
+        allowed += any(
+            is_allowed(healthy[next(turns) % len(healthy)])
             for _ in range(3 if "retry_policy" in settings else 1)
         )
         sent += 1
@@ -51,8 +51,9 @@ require(not cluster.alive(0), "the node did not stop")
 
 
 def billed():
-    return api.call("GET", "/v1/workspaces/acme/usage", node=1)["usage"][0]["used"]
+    row = api.call("GET", "/v1/workspaces/acme/usage", node=1)["usage"][0]
+    return row["used"] - row["refunded"]
 
 
 eventually(lambda: billed() == sent, 10)
-verdict(f"{billed()} of {sent} records are billed", billed() != sent)
+verdict(f"of {sent} requests, {allowed} allowed and {billed()} billed", {allowed, billed()} != {sent})

@@ -24,6 +24,7 @@ METHOD = "/envoy.service.ratelimit.v3.RateLimitService/ShouldRateLimit"
 DEFINITIONS = [
     "service/ratelimit/v3/rls",
     "config/bootstrap/v3/bootstrap",
+    "extensions/access_loggers/file/v3/file",
     "extensions/filters/network/http_connection_manager/v3/http_connection_manager",
     "extensions/filters/http/header_mutation/v3/header_mutation",
     "extensions/filters/http/jwt_authn/v3/config",
@@ -55,10 +56,6 @@ def new(pool: Any, name: str) -> Any:
 
 def descriptor(hits: int | None = None, **entries: str) -> dict[str, Any]:
     return {"hits_addend": hits, "entries": [{"key": k, "value": v} for k, v in entries.items()]}
-
-
-def work_of(workspace: str, amount: int | None) -> dict[str, Any]:
-    return descriptor(amount, workspace=workspace, subject="ann", meter="requests", op="record")
 
 
 def connect(cluster: Cluster) -> grpc.Channel:
@@ -130,46 +127,40 @@ def test_all_descriptors_are_one_charge(cluster: Cluster, workspace: str, envoy:
     )
 
 
-def test_finished_work_is_billed_once_for_its_key(
+def test_finished_work_is_refused_logged_and_counted(
     cluster: Cluster, workspace: str, envoy: Envoy
 ) -> None:
     ann = descriptor(workspace=workspace, subject="ann", meter="requests")
+    refused = cluster.metric("gateway_refused_records_total")
+    for record in ([ann, descriptor(5, op="record")], [descriptor(op="record")]):
+        answer = envoy.ask(*record)
+        assert answer["overallCode"] == "INVALID_ARGUMENT"
+        assert "tallyhall bill-log" in answer["message"]
+
+    assert cluster.bill(workspace) == 0
+    assert cluster.metric("gateway_refused_records_total") == refused + 2
+    until(lambda: "Refused a record" in Path(cluster.nodes[0]["log"]).read_text())
+
+
+def test_a_request_is_charged_once_under_its_id(
+    cluster: Cluster, workspace: str, envoy: Envoy
+) -> None:
+    ann = descriptor(3, workspace=workspace, subject="ann", meter="requests", op="charge")
     for _ in range(2):
-        assert envoy.ask(ann, descriptor(op="record", key="r1"), hits=5)["overallCode"] == "OK"
-    assert cluster.usage(workspace)["requests"]["used"] == 5
+        assert envoy.ask(ann, descriptor(key="r1"))["overallCode"] == "OK"
+    assert cluster.bill(workspace) == 3
     assert "retry-after" in [header["key"] for header in envoy.ask(ann)["responseHeadersToAdd"]]
 
 
-def test_a_request_is_charged_and_recorded_under_one_id(
-    cluster: Cluster, workspace: str, envoy: Envoy
+def test_the_ratelimit_header_names_the_last_reset_and_always_parses(
+    cluster: Cluster, envoy: Envoy
 ) -> None:
-    ann = descriptor(workspace=workspace, subject="ann", key="r1")
-    assert envoy.ask(ann, descriptor(meter="requests"))["overallCode"] == "OK"
-    for meter in ("input", "output"):
-        cluster.limit(workspace, meter, 1_000)
-        envoy.ask(ann, descriptor(500, op="record", meter=meter))
-        assert cluster.bill(workspace, meter) == 500
-
-
-def test_a_record_without_an_amount_bills_nothing(
-    cluster: Cluster, workspace: str, envoy: Envoy
-) -> None:
-    assert envoy.ask(work_of(workspace, None))["overallCode"] == "OK"
-    assert cluster.bill(workspace) == 0
-
-
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="a record does not say how its request ended"
-)
-def test_a_constant_record_bills_nothing_for_a_denied_request(
-    cluster: Cluster, workspace: str, envoy: Envoy
-) -> None:
-    too_much = descriptor(101, workspace=workspace, subject="ann", meter="requests")
-    assert envoy.ask(too_much)["overallCode"] == "OVER_LIMIT"
-    envoy.ask(work_of(workspace, 5))
-    until(lambda: cluster.metric("gateway_follow_ups") == 0)
-    if billed := cluster.bill(workspace):
-        pytest.fail(f"{billed} was billed")
+    cluster.limit("tied", "a", 0, meter="requests", period="hour")
+    cluster.limit("tied", "b", 0, meter="requests")
+    cluster.limit("tied", "tokens", 2**53 - 1)
+    call = [descriptor(workspace="tied", meter="requests"), descriptor(meter="tokens")]
+    header = {"key": "ratelimit", "value": '"b";r=0, "tokens";r=999999999999999'}
+    until(lambda: header in envoy.ask(*call)["responseHeadersToAdd"])
 
 
 def test_bad_input_names_its_cause_and_charges_nothing(
@@ -239,29 +230,14 @@ def test_a_charge_that_comes_through_after_a_short_outage_is_refunded(
     until(lambda: (row := cluster.usage("slow")["requests"])["used"] == row["refunded"] > 0)
 
 
-def test_records_outlast_an_outage_with_tokens_in_doubt_and_a_restart(
-    cluster: Cluster, workspace: str, envoy: Envoy
-) -> None:
-    with cluster.paused(1, 2):
-        envoy.ask(work_of(workspace, 1))
-        until(cluster.doubts_tokens)
-        envoy.ask(work_of(workspace, 10))
-        Envoy(envoy.pool, envoy.channel, "wrong").ask(work_of(workspace, 100))
-        with cluster.stopping():
-            pass
-
-    until(lambda: cluster.metric("gateway_stored_bytes") == 0)
-    assert cluster.bill(workspace) == 11
-    assert "calls wait in follow-ups/" in Path(cluster.nodes[0]["log"]).read_text()
-
-
 def test_before_its_own_outage_a_node_serves_while_proxies_notice(
     cluster: Cluster, workspace: str, envoy: Envoy
 ) -> None:
-    assert envoy.ask(work_of(workspace, 0))["overallCode"] != "UNAVAILABLE"
+    nothing = descriptor(0, workspace=workspace, subject="ann", meter="requests")
+    assert envoy.ask(nothing)["overallCode"] != "UNAVAILABLE"
     began = time.monotonic()
     with cluster.stopping():
-        until(lambda: envoy.ask(work_of(workspace, 0))["overallCode"] == "UNAVAILABLE")
+        until(lambda: envoy.ask(nothing)["overallCode"] == "UNAVAILABLE")
         served_seconds = time.monotonic() - began
     cluster.await_ready()
     # A slow machine only makes it longer.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+from pathlib import Path
 
 import pytest
 
@@ -64,6 +65,28 @@ def test_only_its_secret_withdraws_a_charge(cluster: Cluster, workspace: str) ->
     withdraw("late")
     assert call("late").code >= 400
     assert cluster.bill(workspace) == 0
+
+
+def test_withdrawals_outlast_an_outage_with_tokens_in_doubt_and_a_restart(
+    cluster: Cluster, workspace: str
+) -> None:
+    def call(secret: str, more: str = "") -> int:
+        return gate(cluster, workspace, [*ANN, ("Id", secret)], "?secret_header=Id" + more).code
+
+    assert [call(secret) for secret in ("early", "in doubt", "served")] == [200] * 3
+    with cluster.paused(1, 2):
+        assert call("early", "&unserved=true") == 202
+        until(cluster.doubts_tokens)
+        assert call("in doubt", "&unserved=true") == 202
+        wrong = [("Authorization", "Bearer wrong"), ("Tallyhall-Workspace", workspace), *ANN]
+        path = "/v1/gate?secret_header=Id&unserved=true"
+        assert send(cluster.connect(), "GET", path, [*wrong, ("Id", "served")]).code == 503
+        with cluster.stopping():
+            pass
+
+    until(lambda: cluster.metric("gateway_follow_ups") == 0)
+    assert cluster.bill(workspace) == 1
+    assert "calls wait in follow-ups/" in Path(cluster.nodes[0]["log"]).read_text()
 
 
 def test_it_says_what_is_left_of_the_tightest_limit(cluster: Cluster, workspace: str) -> None:

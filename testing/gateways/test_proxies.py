@@ -7,6 +7,7 @@ import hashlib
 import itertools
 import json
 import select
+import socket
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -25,6 +26,11 @@ each_proxy = pytest.mark.parametrize("name", ["nginx.conf", "traefik.yaml"])
 class Echo(BaseHTTPRequestHandler):
     # One write with a length, since Traefik can cut off a streamed answer to a POST.
     wbufsize = -1
+
+    def do_GET(self) -> None:
+        self.send_response(200 if self.path == "/health" else 404)
+        self.send_header("Content-Length", "0")
+        self.end_headers()
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
@@ -150,6 +156,43 @@ def test_a_wrong_token_lets_nobody_in(cluster: Cluster, workspace: str, name: st
         assert ask("ann").code in ([503] if name == "nginx.conf" else [401, 503])
 
 
+def bill_once_settled(cluster: Cluster, workspace: str) -> int:
+    until(lambda: all(cluster.metric("gateway_follow_ups", node) == 0 for node in range(3)))
+    return cluster.bill(workspace)
+
+
+@each_proxy
+def test_nobody_is_billed_while_the_application_is_down(
+    cluster: Cluster, workspace: str, name: str
+) -> None:
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        edits = {"10.0.1.1:8000": f"127.0.0.1:{closed.getsockname()[1]}"}
+        with proxy(name, cluster, workspace, edits):
+            assert {ask("ann").code for _ in range(3)} <= {500, 503}
+    assert bill_once_settled(cluster, workspace) == 0
+
+
+def test_nginx_withdraws_nothing_that_the_application_has_got(
+    cluster: Cluster, workspace: str
+) -> None:
+    class Failing(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(4)
+            if self.path == "/slow":
+                select.select([self.connection], [], [], 60)
+            elif self.path == "/error":
+                self.send_error(503)
+
+    with serving(Failing) as application:
+        edits = {"10.0.1.1:8000": f"127.0.0.1:{application.server_port}"}
+        edits["proxy_pass http://"] = "proxy_read_timeout 1s; proxy_pass http://"
+        with proxy("nginx.conf", cluster, workspace, edits):
+            codes = [ask("ann", path=path).code for path in ("/dies", "/slow", "/error")]
+    assert codes == [502, 504, 503]
+    assert bill_once_settled(cluster, workspace) == 3
+
+
 def test_nginx_keeps_its_connections(cluster: Cluster, workspace: str) -> None:
     until(lambda: cluster.metric("http_connections") == 1)
     with proxy("nginx.conf", cluster, workspace):
@@ -183,8 +226,7 @@ def test_nginx_bills_nobody_whom_it_turns_away_in_an_outage(cluster: Cluster) ->
         finally:
             cluster.slow_disks(0)
     cluster.await_ready()
-    until(lambda: all(cluster.metric("gateway_follow_ups", node) == 0 for node in range(3)))
-    assert cluster.bill("stalled") == codes.count(200)
+    assert bill_once_settled(cluster, "stalled") == codes.count(200)
 
 
 def test_nginx_passes_on_a_charged_request_whose_user_has_left(cluster: Cluster) -> None:

@@ -53,11 +53,12 @@ public final class GrpcPort {
     this.tokens = tokens;
     LIBRARY_LOG.setLevel(Level.OFF);
     Consumer<Status> counter = metrics.gatewayCalls("grpc");
+    var records = new RefusedRecords(metrics);
     service =
         ServerServiceDefinition.builder(RateLimitServiceGrpc.SERVICE_NAME)
             .addMethod(
                 RateLimitServiceGrpc.getShouldRateLimitMethod(),
-                (call, headers) -> new RateLimitCall(call, headers, gateways, counter))
+                (call, headers) -> new RateLimitCall(call, headers, gateways, records, counter))
             .build();
   }
 

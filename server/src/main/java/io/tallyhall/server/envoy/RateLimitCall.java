@@ -36,6 +36,7 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
   private final GrpcConnection connection;
   private final Tokens.@Nullable Shown token;
   private final Gateways gateways;
+  private final RefusedRecords records;
   private final Consumer<io.tallyhall.api.Status> counter;
   private boolean hasMessage;
   private long heldBytes;
@@ -47,9 +48,11 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
       ServerCall<RateLimitRequest, RateLimitResponse> call,
       Metadata headers,
       Gateways gateways,
+      RefusedRecords records,
       Consumer<io.tallyhall.api.Status> counter) {
     this.call = call;
     this.gateways = gateways;
+    this.records = records;
     this.counter = counter;
     connection = GrpcConnection.of(call);
     token = connection.tokenIn(headers);
@@ -101,7 +104,7 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
       int descriptors = message.getDescriptorsCount();
       gateways.pass(
           connection.thread(),
-          () -> Descriptors.read(message),
+          () -> Descriptors.read(message, records),
           token,
           access,
           () -> !call.isCancelled(),
@@ -134,7 +137,7 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
   private void answer(GateAnswer told, int descriptors) {
     counter.accept(told.answer().status());
     switch (told.answer().status()) {
-      case ALLOWED, COMMITTED -> respond(Code.OK, told, descriptors);
+      case ALLOWED -> respond(Code.OK, told, descriptors);
       case DENIED -> respond(Code.OVER_LIMIT, told, descriptors);
       case INVALID -> fail(Status.INVALID_ARGUMENT, told);
       case UNAUTHORIZED -> fail(Status.UNAUTHENTICATED, told);

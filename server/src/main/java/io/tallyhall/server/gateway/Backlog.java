@@ -3,238 +3,216 @@ package io.tallyhall.server.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhall.api.Request;
-import io.tallyhall.server.security.StoredToken;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Counts the follow-ups of all a node's threads. It keeps on disk those that do not fit in memory,
- * or are left when the node stops, and a copy of the others.
+ * A node's follow-ups. Each is written to a ring of files. The ring turns by reading its first
+ * files, trying their calls once, and putting those that stay undecided at its back. So calls that
+ * cannot be decided delay the others by one round at most.
  */
 public final class Backlog {
   public static final String FOLDER = "follow-ups";
 
   private static final Logger log = LoggerFactory.getLogger(Backlog.class);
 
-  /** With the longest names, and a queue of its own. */
+  /** With the longest names. */
   private static final int FOLLOW_UP_BYTES = 2_048;
 
   private static final int HEAP_BYTES_PER_BYTE = 32;
-  private static final int MOST_PER_FILE = 1_024;
-  private static final long MOST_WAIT_FOR_DISK_MS = 1_000;
+  private static final int MOST_PER_BATCH = 2_048;
 
-  public final LongAdder open = new LongAdder();
+  private record Unwritten(FollowUp call, CompletableFuture<Void> safe) {}
+
+  private record Turn(
+      List<Path> files,
+      List<FollowUp> stored,
+      int tried,
+      CompletableFuture<Map<FollowUp, FollowUp>> left) {}
+
   public final LongAdder refunded = new LongAdder();
   public final LongAdder abandoned = new LongAdder();
 
-  final HonouredTokens honoured = new HonouredTokens();
+  private final Map<Request.Decide, Unwritten> unwritten = new ConcurrentHashMap<>();
+  private final long mostUnwritten;
 
-  /** As many again may wait to be written. */
-  private final long mostOpen;
+  /** For a file, and the least for a turn, which has under twice as many. */
+  private final int batchSize;
 
   private final FollowUpFiles files;
-  private final SpareCopies copies;
-  private final FollowUpClock clock;
-  private final Queue<FollowUp> unwritten = new LinkedBlockingQueue<>();
-  private final Queue<Path> finished = new ConcurrentLinkedQueue<>();
-
-  /** Each drops the earlier copy of a call that has made way, and is among the unwritten. */
-  private final Queue<Runnable> onceWritten = new ConcurrentLinkedQueue<>();
-
-  private volatile boolean needsWay;
-  private volatile long storedBytes;
-  private volatile CompletableFuture<Void> nextFlush = new CompletableFuture<>();
+  private @Nullable Turn turn;
   private long nextWarningNanos = System.nanoTime();
-  private boolean isClosed;
 
   public Backlog(long heapBytes, Path dataFolder, LongSupplier freeDiskBytes) throws IOException {
-    mostOpen = heapBytes / HEAP_BYTES_PER_BYTE / FOLLOW_UP_BYTES;
+    mostUnwritten = heapBytes / HEAP_BYTES_PER_BYTE / FOLLOW_UP_BYTES;
+    batchSize = Math.clamp(mostUnwritten, 1, MOST_PER_BATCH);
     files = new FollowUpFiles(dataFolder.resolve(FOLDER), freeDiskBytes);
-    clock = new FollowUpClock(dataFolder.resolve(FOLDER));
-    copies = new SpareCopies(files, finished::add);
-    storedBytes = files.bytes();
   }
 
-  public void noteClusterTime(long nowMs) {
-    clock.set(nowMs);
-  }
-
-  /** For tokens that the node has honoured at that time of the cluster's, or later. */
-  public void noteTokens(Collection<StoredToken> current, long clusterMs) {
-    if (inMemory() > 0 || storedBytes > 0) {
-      honoured.note(current, clusterMs);
-    }
-  }
-
-  long nowMs() {
-    return clock.nowMs();
-  }
-
-  public long inMemory() {
-    return open.sum() + unwritten.size();
+  /** It is 0 only once every call has ended. */
+  public long calls() {
+    return unwritten.size() + files.calls();
   }
 
   public long storedBytes() {
-    return storedBytes;
+    return files.bytes();
   }
 
-  boolean hasRoomInMemory() {
-    return open.sum() < mostOpen;
-  }
-
-  /** For the run after a kill. Returns what to run once the call has ended. */
-  Runnable keepCopy(FollowUp followUp) {
-    return copies.keep(followUp);
-  }
-
-  /** Returns false if it had to give the call up. */
-  boolean store(FollowUp followUp) {
-    if (unwritten.size() >= mostOpen) {
-      abandon(followUp, "there is no room in memory or on disk");
-      return false;
+  /** Completes once the call is on disk or has ended. Null if there is no room for it. */
+  @Nullable CompletableFuture<Void> add(FollowUp call) {
+    if (unwritten.size() >= mostUnwritten && !unwritten.containsKey(call.request())) {
+      abandon(call, "there is no room in memory or on disk");
+      return null;
     }
-    return unwritten.add(followUp);
-  }
-
-  /** Takes a call back out of memory if others wait on disk, and that has room for it. */
-  boolean makeWay(FollowUp followUp, Runnable dropFromFile) {
-    return needsWay
-        && unwritten.size() < mostOpen
-        && unwritten.add(followUp)
-        && onceWritten.add(dropFromFile);
+    return keep(call).safe;
   }
 
   /** For one that takes memory already. */
-  void storeAtStop(FollowUp followUp) {
-    unwritten.add(followUp);
+  void addAtStop(FollowUp call) {
+    keep(call);
+  }
+
+  private Unwritten keep(FollowUp call) {
+    return unwritten.computeIfAbsent(
+        call.request(), _ -> new Unwritten(call, new CompletableFuture<>()));
+  }
+
+  private void strikeOff(FollowUp call) {
+    Unwritten was = unwritten.remove(call.request());
+    if (was != null) {
+      was.safe.complete(null);
+    }
+  }
+
+  private List<FollowUp> firstUnwritten(long most) {
+    return unwritten.values().stream().limit(most).map(Unwritten::call).toList();
   }
 
   void abandon(FollowUp followUp, String why) {
     abandoned.increment();
     Request.Decide call = followUp.request();
     log.warn(
-        "Gave up a gateway's call, since {}: op={} workspace={} key={} amounts={}",
+        "Gave up a gateway's call, since {}: op={} workspace={} key={} amounts={} subject={} member={}",
         why,
         call.op(),
-        URLEncoder.encode(call.workspace(), UTF_8),
-        URLEncoder.encode(call.key(), UTF_8),
-        call.amounts());
+        forLog(call.workspace()),
+        forLog(call.key()),
+        call.amounts(),
+        forLog(call.party().subject()),
+        forLog(call.party().member()));
   }
 
-  /** Completes once all calls so far are on disk, unless the disk fails or stalls. */
-  public CompletableFuture<Void> nextFlush() {
-    return nextFlush;
+  private static String forLog(@Nullable String name) {
+    return URLEncoder.encode(Objects.requireNonNullElse(name, ""), UTF_8);
   }
 
-  /** Waits for the disk. What it fails to write or delete is kept for the next call. */
+  /** Waits for the disk. What it fails to write is kept for the next call. */
   public synchronized void flush() {
-    CompletableFuture<Void> flushed = nextFlush;
-    nextFlush =
-        new CompletableFuture<Void>()
-            .completeOnTimeout(null, MOST_WAIT_FOR_DISK_MS, TimeUnit.MILLISECONDS);
-    // A copy must outlast the writing of the file that takes its place.
-    int due = finished.size();
-    write();
-    flushed.complete(null);
-    needsWay = files.hasUnread() && files.hasRoom();
-    for (int i = 0; i < due; i++) {
-      delete(finished.remove());
-    }
-    storedBytes = files.bytes();
-  }
-
-  private void delete(Path file) {
     try {
-      files.delete(file);
-    } catch (IOException e) {
-      finished.add(file);
-      warnOnceAMinute(e);
-    }
-  }
-
-  private void write() {
-    int moved = onceWritten.size();
-    try {
-      while (!unwritten.isEmpty()) {
-        List<FollowUp> batch = unwritten.stream().limit(MOST_PER_FILE).toList();
-        files.write(batch);
-        batch.forEach(_ -> unwritten.remove());
-      }
-      for (; moved > 0; moved--) {
-        onceWritten.remove().run();
-      }
-      if (!isClosed) {
-        copies.write(MOST_PER_FILE);
-        clock.noteIfDue();
+      for (long i = Math.ceilDiv(unwritten.size(), batchSize); i > 0; i--) {
+        List<FollowUp> batch = firstUnwritten(batchSize);
+        if (!batch.isEmpty()) {
+          files.append(batch);
+          batch.forEach(this::strikeOff);
+        }
       }
     } catch (IOException e) {
       warnOnceAMinute(e);
     }
+  }
+
+  /** Waits for the disk, but not for the cluster. Call it again and again. */
+  public synchronized void turnRing(ClusterLink cluster) {
+    if (turn != null && turn.left.isDone()) {
+      turn = end(turn, cluster);
+    }
+    if (turn == null && files.count() > 0) {
+      turn = begin(cluster);
+    }
+  }
+
+  private Turn begin(ClusterLink cluster) {
+    List<Path> read = new ArrayList<>();
+    List<FollowUp> stored = new ArrayList<>();
+    for (int i = files.count(); i > 0 && stored.size() < batchSize; i--) {
+      Path file = files.first();
+      try {
+        stored.addAll(files.read(file));
+        read.add(file);
+      } catch (NoSuchFileException | RuntimeException e) {
+        abandoned.increment();
+        log.error("The gateways' calls in {} are lost, since it is damaged or gone", file, e);
+        read.add(file);
+      } catch (IOException e) {
+        warnOnceAMinute(e);
+      }
+    }
+    return tryOnce(read, stored, stored, cluster);
+  }
+
+  private Turn tryOnce(
+      List<Path> read, List<FollowUp> stored, List<FollowUp> calls, ClusterLink cluster) {
+    return new Turn(read, stored, calls.size(), FollowUpTries.of(calls, cluster, this));
+  }
+
+  /** Returns the turn that must follow, if any. */
+  private @Nullable Turn end(Turn done, ClusterLink cluster) {
+    List<FollowUp> left = List.copyOf(done.left.join().values());
+    try {
+      if (done.files.size() > 1 || left.isEmpty() || !left.equals(done.stored)) {
+        files.replace(done.files, left, batchSize);
+      }
+      return null;
+    } catch (IOException e) {
+      warnOnceAMinute(e);
+      // The files stay whole, so on a full disk only a turn that ends all their calls frees them.
+      return left.size() < done.tried ? tryOnce(done.files, done.stored, left, cluster) : null;
+    }
+  }
+
+  /** From now on, also tries the calls that a failed or stuck disk has not taken for a while. */
+  public void tryUnwritten(ClusterLink cluster) {
+    List<FollowUp> seen = firstUnwritten(mostUnwritten);
+    cluster.after(
+        FollowUpTries.SENDING_MS,
+        () -> {
+          List<FollowUp> overdue =
+              seen.stream().filter(call -> unwritten.containsKey(call.request())).toList();
+          var _ =
+              FollowUpTries.of(overdue, cluster, this)
+                  .thenAccept(
+                      left -> {
+                        overdue.stream()
+                            .filter(call -> !left.containsKey(call))
+                            .forEach(this::strikeOff);
+                        tryUnwritten(cluster);
+                      });
+        });
   }
 
   /** The last flush of the process. */
   public synchronized void close() {
-    isClosed = true;
     files.noteLastChance();
     flush();
-    if (unwritten.isEmpty()) {
-      // What a stop stores says more exactly which calls may have been billed.
-      copies.dropAll();
-      flush();
+    if (storedBytes() > 0) {
+      log.warn("Gateways' calls wait in {}/, until this node runs again", FOLDER);
     }
-    if (storedBytes > 0) {
-      log.warn(
-          "Gateways' calls wait in {}/, until this node runs again on release 0.7.0 or later",
-          FOLDER);
-    }
-    while (!unwritten.isEmpty()) {
-      abandon(unwritten.remove(), "the node stops and cannot store it");
-    }
-  }
-
-  /** Hands out stored follow-ups, if they fit, each with what to run once it has ended. */
-  public synchronized void resume(BiConsumer<FollowUp, Runnable> taker) {
-    // By a slow clock, an old record would pass for young, and could be billed twice.
-    while (clock.isSet() && hasRoomInMemory() && files.hasUnread()) {
-      Path file = files.nextUnread();
-      List<FollowUp> batch;
-      try {
-        batch = files.begin(file);
-      } catch (NoSuchFileException | RuntimeException e) {
-        abandoned.increment();
-        log.error("The gateways' calls in {} are lost, since it is damaged or gone", file, e);
-        finished.add(file);
-        continue;
-      } catch (IOException e) {
-        files.readLater(file);
-        warnOnceAMinute(e);
-        return;
-      }
-      var left = new AtomicInteger(batch.size());
-      Runnable ended =
-          () -> {
-            if (left.decrementAndGet() == 0) {
-              finished.add(file);
-            }
-          };
-      open.add(batch.size());
-      batch.forEach(followUp -> taker.accept(followUp.resumedAt(nowMs()), ended));
-    }
+    unwritten.values().forEach(each -> abandon(each.call, "the node stops and cannot store it"));
+    unwritten.clear();
   }
 
   private void warnOnceAMinute(IOException failure) {

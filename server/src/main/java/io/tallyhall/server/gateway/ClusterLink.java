@@ -14,6 +14,7 @@ public interface ClusterLink {
     send(request, () -> true, answered);
   }
 
+  /** Any thread may call this one. */
   void after(long delayMs, Runnable task);
 
   long monotonicMs();

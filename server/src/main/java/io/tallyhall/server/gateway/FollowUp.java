@@ -7,39 +7,30 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.wire.RequestCodec;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A call that only this node can finish: a record, a finish-only charge, or a refund.
+ * A call that takes back the charge of a request that was not served: a finish-only charge, or the
+ * refund that follows one that was allowed. Any node may repeat it at any time.
  *
- * @param takenAtMs by the cluster's time
- * @param unconfirmedToken the hash of its caller's token, if that was in doubt
- * @param inDoubt whether an attempt may have taken effect
+ * @param takenAtMs by the clock of the node that took it
  */
-public record FollowUp(
-    Request.Decide request, long takenAtMs, @Nullable String unconfirmedToken, boolean inDoubt) {
-  static FollowUp of(Request.Decide call, @Nullable String unconfirmedToken, long nowMs) {
-    Request.Decide request = call.op() == Op.CHARGE ? call.asFinishOnly() : call;
-    return new FollowUp(request, nowMs, unconfirmedToken, false);
+record FollowUp(Request.Decide request, long takenAtMs) {
+  /** For a charge that may or may not have been made. */
+  static FollowUp withdrawing(Request.Decide charge) {
+    return new FollowUp(charge.asFinishOnly(), System.currentTimeMillis());
   }
 
   /** For a charge that was allowed. */
   FollowUp asRefund() {
-    return of(
-        Request.Decide.refund(request.workspace(), request.key(), Amounts.NONE), null, takenAtMs);
+    return new FollowUp(
+        Request.Decide.refund(request.workspace(), request.key(), Amounts.NONE), takenAtMs);
   }
 
-  FollowUp inDoubtIf(boolean mayHaveTakenEffect) {
-    return mayHaveTakenEffect ? new FollowUp(request, takenAtMs, unconfirmedToken, true) : this;
-  }
-
+  /** Only 0.7.0 reads the two flags: that the call may have been sent, and that it has no token. */
   void write(ByteWriter out) {
     var encoded = new ByteWriter();
     RequestCodec.write(request, encoded);
-    out.bytes(encoded.toArray())
-        .fixed64(takenAtMs)
-        .bool(inDoubt)
-        .optional(unconfirmedToken, (hash, to) -> to.string(hash));
+    out.bytes(encoded.toArray()).fixed64(takenAtMs).bool(true).bool(false);
   }
 
   static FollowUp read(ByteReader in) {
@@ -47,23 +38,18 @@ public record FollowUp(
       throw new MalformedException("a follow-up must be a call on a key");
     }
     long takenAtMs = in.fixed64();
-    boolean inDoubt = in.bool();
-    return new FollowUp(call, takenAtMs, in.optional(ByteReader::string), inDoubt);
+    var _ = in.bool();
+    var _ = in.optional(ByteReader::string);
+    return new FollowUp(call.op() == Op.RECORD ? dated(call, takenAtMs) : call, takenAtMs);
   }
 
   /**
-   * A record that may have been billed says how old it is, so that a cluster that has forgotten or
-   * lost its key refuses it. So does an old one, whose file may have come back with a copy of the
-   * disk.
+   * Release 0.7.0 also stored records, with the cluster's time. One may have been billed already,
+   * so it says how old it is, and a cluster that has forgotten its key refuses it.
    */
-  FollowUp resumedAt(long nowMs) {
-    boolean isOld = nowMs - takenAtMs > FollowUps.PATIENCE_MS;
-    if (request.op() != Op.RECORD || !(inDoubt || isOld)) {
-      return this;
-    }
-    var dated =
-        new Request.Decide(
-            Op.RECORD, request.workspace(), request.key(), request.amounts(), 0, false, takenAtMs);
-    return new FollowUp(dated.by(request.party()), takenAtMs, unconfirmedToken, inDoubt);
+  private static Request.Decide dated(Request.Decide record, long takenAtMs) {
+    return new Request.Decide(
+            Op.RECORD, record.workspace(), record.key(), record.amounts(), 0, false, takenAtMs)
+        .by(record.party());
   }
 }

@@ -1,5 +1,6 @@
 package io.tallyhall.server.gateway;
 
+import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.server.runtime.DurableFiles;
 import io.tallyhall.storage.StorageSettings;
@@ -7,24 +8,18 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.zip.CRC32C;
 
-/** A folder with a file for each batch of follow-ups. One thread at a time may use it. */
+/** A ring of files, each with a batch of follow-ups. One thread at a time may change it. */
 final class FollowUpFiles {
-  /** A file with fewer takes the next batch too, or a trickle would use a block for each call. */
-  static final int FEW_CALLS = 128;
-
   private static final String SUFFIX = ".calls";
-  private static final String BEGUN_SUFFIX = ".begun" + SUFFIX;
   private static final long MOST_BYTES = 1L << 30;
   private static final int BLOCK_BYTES = 4_096;
   private static final long LEAST_FREE_BYTES = 1 << 20;
@@ -32,19 +27,13 @@ final class FollowUpFiles {
   /** With less free disk, a node decides no new key, and keeps the rest for settlements. */
   private static final long RESERVE_BYTES = StorageSettings.DEFAULT.reserveBytes();
 
-  private record Tail(String name, List<FollowUp> calls) {}
+  private record Size(long bytes, int calls) {}
 
   private final Path folder;
   private final LongSupplier freeDiskBytes;
-  private final Queue<Path> unread = new ArrayDeque<>();
-
-  /** By the name that each file has once it is begun. */
-  private final Map<Path, Long> sizes = new HashMap<>();
-
-  /** The newest unread file, while it has few calls. */
-  private @Nullable Tail tail;
-
-  private long bytes;
+  private final SequencedMap<Path, Size> ring = new LinkedHashMap<>();
+  private final AtomicLong bytes = new AtomicLong();
+  private final AtomicLong calls = new AtomicLong();
   private boolean isLastChance;
 
   FollowUpFiles(Path folder, LongSupplier freeDiskBytes) throws IOException {
@@ -53,49 +42,66 @@ final class FollowUpFiles {
     if (!Files.notExists(folder)) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + SUFFIX)) {
         for (Path file : files) {
-          count(file);
-          unread.add(file);
+          putLast(file, new Size(Files.size(file) + BLOCK_BYTES, 1));
         }
       }
     }
   }
 
   long bytes() {
-    return bytes;
+    return bytes.get();
   }
 
-  void write(List<FollowUp> more) throws IOException {
-    Tail joined = tail;
-    var batch = new ArrayList<>(joined == null ? List.of() : joined.calls);
-    batch.addAll(more);
-    String name = joined == null ? UUID.randomUUID() + SUFFIX : joined.name;
-    Path file = write(batch, name);
-    count(file);
-    if (joined == null) {
-      unread.add(file);
+  /** A file of an earlier run counts as one call until it has been read. */
+  long calls() {
+    return calls.get();
+  }
+
+  int count() {
+    return ring.size();
+  }
+
+  Path first() {
+    return ring.firstEntry().getKey();
+  }
+
+  /** Moves it to the back of the ring. Throws an unchecked exception if it is damaged. */
+  List<FollowUp> read(Path file) throws IOException {
+    Size size = ring.getOrDefault(file, new Size(0, 0));
+    putLast(file, size);
+    var in = new ByteReader(Base64.getDecoder().decode(Files.readAllBytes(file)));
+    byte[] content = in.bytes();
+    if (in.fixed64() != checksum(content)) {
+      throw new IllegalArgumentException("its checksum is wrong");
     }
-    tail = batch.size() < FEW_CALLS ? new Tail(name, batch) : null;
+    List<FollowUp> batch = new ByteReader(content).list(FollowUp::read);
+    putLast(file, new Size(size.bytes, batch.size()));
+    return batch;
   }
 
-  /** For calls that this run is sending, so only a later run reads the file. */
-  Path writeBegun(List<FollowUp> batch) throws IOException {
-    Path file = write(batch, UUID.randomUUID() + BEGUN_SUFFIX);
-    count(file);
-    return file;
-  }
-
-  boolean hasRoom() {
-    return bytes < MOST_BYTES && freeDiskBytes.getAsLong() >= bytesToLeaveFree();
-  }
-
-  private Path write(List<FollowUp> batch, String name) throws IOException {
-    if (bytes >= MOST_BYTES) {
+  void append(List<FollowUp> batch) throws IOException {
+    if (bytes.get() >= MOST_BYTES) {
       throw new IOException(folder + " has reached its bound of 1 GiB");
-    }
-    if (!hasRoom()) {
+    } else if (freeDiskBytes.getAsLong() < bytesToLeaveFree()) {
       throw new IOException(folder + " may take no more of a disk that is nearly full");
     }
-    return CheckedFiles.write(folder, name, new ByteWriter().list(batch, FollowUp::write));
+    write(batch);
+  }
+
+  /** Keeps only those of the files' calls. It frees room, so no bound holds it back. */
+  void replace(List<Path> files, List<FollowUp> left, int mostPerFile) throws IOException {
+    for (int from = 0; from < left.size(); from += mostPerFile) {
+      write(left.subList(from, Math.min(from + mostPerFile, left.size())));
+    }
+    for (Path file : files) {
+      Files.deleteIfExists(file);
+      forget(file);
+    }
+  }
+
+  /** At a stop, calls can wait in memory no longer, so they may take the disk's last room. */
+  void noteLastChance() {
+    isLastChance = true;
   }
 
   /**
@@ -103,60 +109,39 @@ final class FollowUpFiles {
    * room to decide their calls, since nothing else makes them go.
    */
   private long bytesToLeaveFree() {
-    if (bytes >= RESERVE_BYTES / 4) {
+    if (bytes.get() >= RESERVE_BYTES / 4) {
       return 2 * RESERVE_BYTES;
     }
-    return isLastChance ? 0 : Math.min(LEAST_FREE_BYTES + 3 * bytes, RESERVE_BYTES / 2);
+    return isLastChance ? 0 : Math.min(LEAST_FREE_BYTES + 3 * bytes.get(), RESERVE_BYTES / 2);
   }
 
-  /** At a stop, calls can wait in memory no longer, so that quarter may be the disk's last. */
-  void noteLastChance() {
-    isLastChance = true;
+  private void write(List<FollowUp> batch) throws IOException {
+    byte[] content = new ByteWriter().list(batch, FollowUp::write).toArray();
+    byte[] checked = new ByteWriter().bytes(content).fixed64(checksum(content)).toArray();
+    String text = Base64.getEncoder().encodeToString(checked);
+    Path file = DurableFiles.createFolder(folder).resolve(UUID.randomUUID() + SUFFIX);
+    try {
+      DurableFiles.replace(file, text);
+    } finally {
+      Files.deleteIfExists(DurableFiles.draftOf(file));
+    }
+    putLast(file, new Size(text.length() + BLOCK_BYTES, batch.size()));
   }
 
-  boolean hasUnread() {
-    return !unread.isEmpty();
+  private void putLast(Path file, Size size) {
+    Size before = ring.putLast(file, size);
+    bytes.addAndGet(size.bytes - (before == null ? 0 : before.bytes));
+    calls.addAndGet(size.calls - (before == null ? 0 : before.calls));
   }
 
-  Path nextUnread() {
-    tail = null;
-    return unread.remove();
+  private void forget(Path file) {
+    putLast(file, new Size(0, 0));
+    ring.remove(file);
   }
 
-  void readLater(Path file) {
-    unread.add(Files.exists(asBegun(file)) ? asBegun(file) : file);
-  }
-
-  /**
-   * Reads a file, and renames it to tell later runs that its calls may have been sent. Throws an
-   * unchecked exception if the file is damaged.
-   */
-  List<FollowUp> begin(Path file) throws IOException {
-    Path begun = asBegun(file);
-    List<FollowUp> batch =
-        CheckedFiles.read(file).list(call -> FollowUp.read(call).inDoubtIf(file.equals(begun)));
-    Files.move(file, begun, StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.sync(folder);
-    return batch;
-  }
-
-  private static Path asBegun(Path file) {
-    String name = file.getFileName().toString();
-    return name.endsWith(BEGUN_SUFFIX)
-        ? file
-        : file.resolveSibling(name.replace(SUFFIX, BEGUN_SUFFIX));
-  }
-
-  void delete(Path file) throws IOException {
-    Files.deleteIfExists(file);
-    Files.deleteIfExists(asBegun(file));
-    bytes -= sizes.getOrDefault(asBegun(file), 0L);
-    sizes.remove(asBegun(file));
-  }
-
-  private void count(Path file) throws IOException {
-    long size = Files.size(file) + BLOCK_BYTES;
-    bytes += size - sizes.getOrDefault(asBegun(file), 0L);
-    sizes.put(asBegun(file), size);
+  private static long checksum(byte[] content) {
+    var sum = new CRC32C();
+    sum.update(content);
+    return sum.getValue();
   }
 }

@@ -14,8 +14,6 @@ public record GateCall(
     Kind kind, String workspace, Party party, Amounts amounts, @Nullable String requestId) {
   public enum Kind {
     CHARGE,
-    /** Bills finished work. */
-    RECORD,
     /** Takes back the charge of a request that the proxy has turned away. */
     WITHDRAWAL
   }

@@ -51,7 +51,7 @@ final class GateEndpoint {
               call.forwarded()::callerWaits,
               answer -> {
                 counter.accept(answer.answer().status());
-                call.reply(respond(answer, denial, unserved));
+                call.reply(respond(answer, denial));
               });
         });
   }
@@ -138,17 +138,14 @@ final class GateEndpoint {
     return value;
   }
 
-  private static FullHttpResponse respond(
-      GateAnswer told, HttpResponseStatus denial, boolean unserved) {
+  private static FullHttpResponse respond(GateAnswer told, HttpResponseStatus denial) {
     FullHttpResponse response = told.echo().reply(told.answer());
     HttpHeaders headers = response.headers().add(GateAnswer.STATUS_HEADER, told.status());
     told.forUser(headers::add);
     if (!told.key().isEmpty()) {
       headers.add(GateAnswer.KEY_HEADER, new AsciiString(told.key().getBytes(UTF_8), false));
     }
-    if (unserved
-        && told.answer().status() == Status.UNKNOWN
-        && !told.answer().equals(Gate.GIVEN_UP)) {
+    if (told.answer().equals(Gate.WITHDRAWN)) {
       // The proxy need not try another node.
       return response.setStatus(HttpResponseStatus.ACCEPTED);
     }

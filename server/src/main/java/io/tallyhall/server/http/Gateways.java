@@ -9,18 +9,15 @@ import io.tallyhall.api.Request;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.gateway.Backlog;
 import io.tallyhall.server.gateway.ClusterLink;
-import io.tallyhall.server.gateway.FollowUp;
 import io.tallyhall.server.gateway.Gate;
 import io.tallyhall.server.gateway.GateCall;
 import io.tallyhall.server.gateway.RateLimitHeaders;
 import io.tallyhall.server.metrics.Metrics;
-import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.Tokens;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,10 +36,13 @@ public final class Gateways {
       CompletableFuture.completedFuture(OptionalLong.empty());
 
   private static final long DISK_EVERY_MS = 50;
-  private static final long CLOCK_EVERY_MS = 250;
 
   private record OfThread(
-      Gate gate, RateLimitHeaders headers, DenialWaits waits, DenialWaits.Reader reader) {}
+      ClusterLink link,
+      Gate gate,
+      RateLimitHeaders headers,
+      DenialWaits waits,
+      DenialWaits.Reader reader) {}
 
   private final Map<EventLoop, OfThread> threads = new ConcurrentHashMap<>();
   private final Backlog backlog;
@@ -56,7 +56,7 @@ public final class Gateways {
         new Backlog(
             Runtime.getRuntime().maxMemory(), dataFolder, dataFolder.toFile()::getUsableSpace);
     metrics.gauge(
-        "gateway_follow_ups", "Calls that this node is finishing for a proxy", backlog::inMemory);
+        "gateway_follow_ups", "Calls that this node is finishing for a proxy", backlog::calls);
     metrics.gauge("gateway_stored_bytes", "Follow-ups that wait on disk", backlog::storedBytes);
     metrics.counter(
         "tallyhall_gateway_refunds_total",
@@ -73,47 +73,28 @@ public final class Gateways {
     threads.put(
         thread,
         new OfThread(
-            new Gate(link, backlog, tokens::accessOfHash),
+            link,
+            new Gate(link, backlog),
             new RateLimitHeaders(link),
             new DenialWaits(System::nanoTime),
             new DenialWaits.Reader(link::send, link::after)));
   }
 
   /** Call it once every thread has been added. */
-  public void start(RunningNode node) {
-    var timer =
+  public void start() {
+    ClusterLink link = threads.values().iterator().next().link;
+    backlog.tryUnwritten(link);
+    var _ =
         Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("follow-ups").daemon().factory());
-    var _ =
-        timer.scheduleWithFixedDelay(
-            () ->
-                node.readTime(
-                    Runnable::run,
-                    nowMs -> Optional.ofNullable(nowMs).ifPresent(this::noteClusterTime)),
-            0,
-            CLOCK_EVERY_MS,
-            TimeUnit.MILLISECONDS);
-    var _ =
-        timer.scheduleWithFixedDelay(
-            () -> {
-              backlog.flush();
-              backlog.resume(this::resume);
-            },
-            0,
-            DISK_EVERY_MS,
-            TimeUnit.MILLISECONDS);
-  }
-
-  private void noteClusterTime(long nowMs) {
-    backlog.noteClusterTime(nowMs);
-    if (tokens.areCurrent()) {
-      backlog.noteTokens(tokens.list(), nowMs);
-    }
-  }
-
-  private void resume(FollowUp stored, Runnable ended) {
-    Map.Entry<EventLoop, OfThread> any = threads.entrySet().iterator().next();
-    any.getKey().execute(() -> any.getValue().gate.resume(stored, ended));
+                Thread.ofPlatform().name("follow-ups").daemon().factory())
+            .scheduleWithFixedDelay(
+                () -> {
+                  backlog.flush();
+                  backlog.turnRing(link);
+                },
+                0,
+                DISK_EVERY_MS,
+                TimeUnit.MILLISECONDS);
   }
 
   /** Completes once every unfinished call is on disk, for the node's next run. */
@@ -132,7 +113,7 @@ public final class Gateways {
 
   /** With those whose proxy has stopped waiting. */
   long callsUnderWay() {
-    return deciding.sum() + backlog.open.sum();
+    return deciding.sum() + backlog.calls();
   }
 
   /** Answers once, on that thread. {@code reader} may throw {@link InvalidRequestException}. */
@@ -156,29 +137,23 @@ public final class Gateways {
       return;
     }
     Answer refusal = access.refuse(request);
-    String unconfirmedToken = null;
-    // No proxy sends these again, so they wait here until the token is out of doubt.
-    if (refusal instanceof Answer.Retry
-        && call.kind() != GateCall.Kind.CHARGE
-        && token != null
-        && tokens.lastKnownAccessOf(token) instanceof Access.Granted lastKnown
-        && lastKnown.refuse(request) == null) {
-      unconfirmedToken = token.hash();
-    } else if (refusal != null) {
+    boolean withdraws = call.kind() == GateCall.Kind.WITHDRAWAL;
+    // While tokens are in doubt, its secret shows that a withdrawal's sender made the charge.
+    boolean isTakenInDoubt =
+        withdraws
+            && refusal instanceof Answer.Retry
+            && token != null
+            && tokens.lastKnownAccessOf(token) instanceof Access.Granted lastKnown
+            && lastKnown.refuse(request) == null;
+    if (refusal != null && !isTakenInDoubt) {
       done.accept(GateAnswer.refusing(refusal));
       return;
     }
     if (!hasServed) {
       hasServed = true;
     }
-    if (unconfirmedToken != null || call.kind() == GateCall.Kind.WITHDRAWAL) {
-      GateAnswer taken = GateAnswer.refusing(own.gate.followUp(request, unconfirmedToken));
-      // Until then, a kill makes nginx ask another node.
-      var _ =
-          backlog
-              .nextFlush()
-              .thenRunAsync(() -> done.accept(taken), thread)
-              .exceptionally(Gateways::logFailure);
+    if (withdraws) {
+      own.gate.withdraw(request, told -> done.accept(GateAnswer.refusing(told)));
       return;
     }
     deciding.increment();

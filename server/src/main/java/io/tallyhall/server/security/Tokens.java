@@ -147,16 +147,11 @@ public final class Tokens {
     return isOfANode(shown) ? FORWARDING : accessOfStored(shown);
   }
 
-  /** What the token might do by this node's copy, however old. It is no ground for acting. */
+  /** What the token might do by this node's copy, however old. */
   public @Nullable Access lastKnownAccessOf(Shown shown) {
     Known tokens = known;
     StoredToken token = tokens == null ? null : tokens.byHash.get(shown.hash());
     return token == null ? null : token.access();
-  }
-
-  /** For a token that this node has known before, and which therefore cannot be new. */
-  public Access accessOfHash(String hash) {
-    return accessOf(new Shown(hash, Long.MIN_VALUE / 2));
   }
 
   private Access accessOfStored(Shown shown) {

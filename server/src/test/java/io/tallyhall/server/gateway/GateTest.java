@@ -4,585 +4,361 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.server.gateway.GateCall.Kind;
-import io.tallyhall.server.security.Access;
-import io.tallyhall.server.security.Scope;
-import io.tallyhall.server.security.StoredToken;
-import io.tallyhall.server.security.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GateTest {
   private static final Amounts ONE = Amounts.of("requests", 1);
   private static final Answer ALLOWED = new Answer.Allowed(1, null, false);
-  private static final Answer REFUNDED = new Answer.Refunded(ONE, 2, false);
-  private static final Answer COMMITTED = new Answer.Committed(ONE, Amounts.NONE, false);
   private static final Answer BUSY = new Answer.Retry(Status.BUSY, "", 0, null);
   private static final Answer UNKNOWN = new Answer.Retry(Status.UNKNOWN, "", 0, null);
-  private static final long HEAP_FOR_THREE = 3 * 65_536;
-  private static final long DAY_MS = 86_400_000;
+  private static final long HEAP_FOR_ONE_CALL = 65_536;
 
-  private final List<Status> told = new ArrayList<>();
+  private final List<Answer> told = new ArrayList<>();
+  private final List<Decide> sent = new ArrayList<>();
+  private final Set<String> refunded = new HashSet<>();
   private ScriptedCluster cluster;
   private Path data;
+  private Path folder;
   private Backlog backlog;
   private Gate gate;
-  private Access access = Tokens.IN_DOUBT;
   private boolean waits = true;
   private long freeDiskBytes = Long.MAX_VALUE;
 
   @BeforeEach
-  void start(@TempDir Path folder) throws IOException {
-    data = folder;
-    startNode(HEAP_FOR_THREE);
+  void start(@TempDir Path temporary) throws IOException {
+    data = temporary;
+    folder = data.resolve(Backlog.FOLDER);
+    startNode(3);
   }
 
-  private void startNode(long heapBytes) throws IOException {
-    startInAnOutage(heapBytes);
-    backlog.noteClusterTime(System.currentTimeMillis());
-  }
-
-  private void startInAnOutage(long heapBytes) throws IOException {
+  private void startNode(long callsInMemory) throws IOException {
     cluster = new ScriptedCluster();
-    backlog = new Backlog(heapBytes, data, () -> freeDiskBytes - backlog.storedBytes());
-    gate = new Gate(cluster, backlog, _ -> access);
+    backlog =
+        new Backlog(
+            callsInMemory * HEAP_FOR_ONE_CALL, data, () -> freeDiskBytes - backlog.storedBytes());
+    backlog.tryUnwritten(cluster);
+    gate = new Gate(cluster, backlog);
   }
 
-  private void restart() throws IOException {
-    backlog.close();
-    startNode(HEAP_FOR_THREE);
+  /** As a cluster that has allowed every charge. */
+  private Answer decide(Decide call) {
+    return switch (call.op()) {
+      case RECORD -> new Answer.Committed(call.amounts(), Amounts.NONE, false);
+      case REFUND -> new Answer.Refunded(ONE, 2, !refunded.add(call.key()));
+      default -> ALLOWED;
+    };
   }
 
-  /** As a cluster that has allowed every charge. Returns the keys that it billed or refunded. */
-  private List<String> answerAll() {
-    List<String> keys = new ArrayList<>();
-    while (true) {
+  private void run(int seconds, Function<Decide, Answer> answers) {
+    for (int i = 0; i < seconds; i++) {
       backlog.flush();
-      backlog.resume(gate::resume);
-      if (cluster.unanswered.isEmpty()) {
-        return keys;
-      }
-      Decide next = (Decide) cluster.unanswered.element().request();
-      cluster.answer(
-          switch (next.op()) {
-            case RECORD -> COMMITTED;
-            case REFUND -> REFUNDED;
-            default -> ALLOWED;
-          });
-      if (!next.finishOnly()) {
-        keys.add(next.key());
-      }
+      backlog.turnRing(cluster);
+      runWithoutTheDisk(1, answers);
     }
   }
 
-  private Decide recordOf(String id, Amounts amounts) {
-    return gate.requestFor(new GateCall(Kind.RECORD, "acme", Party.of("ann"), amounts, id));
+  private void runWithoutTheDisk(int seconds, Function<Decide, Answer> answers) {
+    for (int i = 0; i < seconds; i++) {
+      cluster.pass(0);
+      while (!cluster.unanswered.isEmpty()) {
+        sent.add((Decide) cluster.unanswered.element().request());
+        cluster.answer(answers.apply(sent.getLast()));
+      }
+      cluster.pass(1_000);
+    }
   }
 
-  private Decide ask(Kind kind, String workspace, @Nullable String id) {
-    var call = new GateCall(kind, workspace, Party.of("ann"), ONE, id);
+  /** Returns the keys that have been refunded. */
+  private Set<String> finishAll() {
+    run(100, this::decide);
+    assertThat(List.of(backlog.calls(), backlog.storedBytes())).containsOnly(0L);
+    return refunded;
+  }
+
+  private Decide ask(@Nullable String id) {
+    var call = new GateCall(Kind.CHARGE, "acme", Party.of("ann"), ONE, id);
     Decide request = gate.requestFor(call);
     gate.decide(
-        call,
-        request,
-        () -> waits,
-        answer -> told.add(gate.conclude(request, answer, waits).status()));
+        call, request, () -> waits, answer -> told.add(gate.conclude(request, answer, waits)));
     return request;
   }
 
-  private Decide charge() {
-    return ask(Kind.CHARGE, "acme", null);
+  private void withdraw(String workspace, String key) {
+    gate.withdraw(Decide.charge(workspace, key, ONE), told::add);
+  }
+
+  private void withdrawAndFlush(String workspace, int count) {
+    for (int i = 0; i < count; i++) {
+      withdraw(workspace, workspace + i);
+      backlog.flush();
+    }
   }
 
   @Test
   void eachCallGetsANewKeyThatLiesWithItsSubject() {
-    Decide first = charge();
+    Decide first = ask(null);
 
-    assertThat(charge().key()).isNotEqualTo(first.key());
+    assertThat(ask(null).key()).isNotEqualTo(first.key());
     assertThat(first.party().offsetFrom(first.position())).isZero();
   }
 
   @Test
   void anAnswerThatTheProxyHearsNeedsNothingMore() {
     for (Answer answer : List.of(ALLOWED, BUSY)) {
-      charge();
+      ask(null);
       cluster.answer(answer);
     }
 
-    assertThat(told).containsExactly(Status.ALLOWED, Status.BUSY);
-    assertThat(cluster.unanswered).isEmpty();
+    assertThat(told).containsExactly(ALLOWED, BUSY);
+    assertThat(finishAll()).isEmpty();
   }
 
   @Test
   void aChargeInDoubtIsFinishedAndRefunded() {
-    Decide charge = charge();
+    Decide charge = ask(null);
     cluster.answer(UNKNOWN);
-    assertThat(told).containsExactly(Status.UNKNOWN);
-    cluster.answer(BUSY);
-    cluster.pass(FollowUps.PAUSE_MS);
+    run(1, _ -> BUSY);
+    run(1, call -> call.op() == Op.REFUND ? UNKNOWN : ALLOWED);
+    finishAll();
 
-    assertThat(cluster.answer(ALLOWED)).isEqualTo(charge.asFinishOnly());
-    cluster.answer(UNKNOWN);
-    cluster.pass(FollowUps.PAUSE_MS);
-    assertThat(cluster.answer(REFUNDED))
-        .isEqualTo(Decide.refund("acme", charge.key(), Amounts.NONE));
-    assertThat(List.of(backlog.open.sum(), backlog.refunded.sum())).containsExactly(0L, 1L);
+    Decide refund = Decide.refund("acme", charge.key(), Amounts.NONE);
+    assertThat(told).map(Answer::status).containsExactly(Status.UNKNOWN);
+    assertThat(sent).containsExactly(charge.asFinishOnly(), charge.asFinishOnly(), refund, refund);
+    assertThat(backlog.refunded.sum()).isEqualTo(1);
   }
 
   @Test
   void aChargeWhoseProxyHasLeftIsRefundedAndNeverCalledAllowed() {
-    Decide charge = charge();
+    Decide charge = ask(null);
     waits = false;
     cluster.answer(ALLOWED);
-    charge();
+    ask(null);
 
-    assertThat(told).containsExactly(Status.UNKNOWN, Status.INVALID);
-    assertThat(cluster.answer(REFUNDED))
-        .isEqualTo(Decide.refund("acme", charge.key(), Amounts.NONE));
-    assertThat(cluster.unanswered).isEmpty();
+    assertThat(told).map(Answer::status).containsExactly(Status.UNKNOWN, Status.INVALID);
+    assertThat(finishAll()).containsExactly(charge.key());
   }
 
   @Test
   void aProxysOwnIdIsLeftToTheProxy() {
-    Decide first = ask(Kind.CHARGE, "acme", "r1");
+    Decide first = ask("r1");
     cluster.answer(UNKNOWN);
 
-    assertThat(cluster.unanswered).isEmpty();
-    assertThat(ask(Kind.CHARGE, "acme", "r1")).isEqualTo(first);
+    assertThat(finishAll()).isEmpty();
+    assertThat(ask("r1")).isEqualTo(first);
   }
 
   @Test
-  void aRefusedRecordIsSentAgainAndSoIsNotCalledBusy() {
-    waits = false;
-    Decide record = ask(Kind.RECORD, "acme", null);
-    cluster.answer(BUSY);
-    cluster.pass(FollowUps.PAUSE_MS);
+  void aChargeOfNothingNeedsNoRefund() {
+    gate.withdraw(Decide.charge("acme", "k", Amounts.of("requests", 0)), told::add);
 
-    assertThat(told).containsExactly(Status.UNKNOWN);
-    assertThat(cluster.unanswered)
-        .extracting(ScriptedCluster.Sent::request)
-        .containsExactly(record);
+    assertThat(finishAll()).isEmpty();
   }
 
   @Test
-  void noAttemptOfARecordBeginsTooLateToBeAnswered() {
-    ask(Kind.RECORD, "acme", null);
-    for (int call = 0; call < 2; call++) {
-      BooleanSupplier isResent = cluster.unanswered.element().wanted();
-      assertThat(isResent.getAsBoolean()).isTrue();
-      cluster.pass(1_500);
-      assertThat(isResent.getAsBoolean()).isFalse();
-      cluster.answer(BUSY);
-    }
-  }
-
-  @Test
-  void eachRecordOfARequestHasAKeyOfItsOwn() {
-    for (String id : List.of("r1", "a/b", "r".repeat(255))) {
-      assertThat(recordOf(id, ONE).key())
-          .isEqualTo(recordOf(id, ONE).key())
-          .isNotEqualTo(recordOf(id, Amounts.of("tokens", 1)).key())
-          .isNotEqualTo(ask(Kind.CHARGE, "acme", id).key());
-    }
-  }
-
-  @Test
-  void aWorkspacesFollowUpsTakeTurnsInAWindowUntilTheyAreDecided() throws IOException {
-    startNode(100 * HEAP_FOR_THREE);
-    for (int i = 0; i <= FollowUps.WINDOW; i++) {
-      gate.followUp(recordOf("r" + i, ONE), null);
-    }
-    assertThat(cluster.unanswered).hasSize(FollowUps.WINDOW);
-    gate.followUp(Decide.record("other", "k", ONE), null);
-    assertThat(cluster.unanswered).hasSize(FollowUps.WINDOW + 1);
-    refuseAll();
-    cluster.pass(FollowUps.PAUSE_MS);
-    assertThat(cluster.unanswered)
-        .extracting(ScriptedCluster.Sent::request)
-        .contains(recordOf("r" + FollowUps.WINDOW, ONE));
-
-    refuseAll();
-    cluster.pass(FollowUps.PATIENCE_MS);
-    assertThat(answerAll()).hasSize(FollowUps.WINDOW + 2);
-    assertThat(backlog.open.sum()).isZero();
-    assertThat(backlog.abandoned.sum()).isZero();
-  }
-
-  @Test
-  void anHourOldRecordSaysHowOldItIsAndKeepsItsCopy() throws IOException {
-    Decide record = recordAnswered(BUSY, BUSY);
+  void aWithdrawalIsAcceptedOnlyOnceAKillCannotLoseIt() throws IOException {
+    withdraw("acme", "k");
+    cluster.pass(100);
+    assertThat(told).isEmpty();
     backlog.flush();
-    freeDiskBytes = 0;
-    backlog.noteClusterTime(System.currentTimeMillis() + DAY_MS);
-    cluster.pass(DAY_MS);
-    List<Decide> resent = cluster.unanswered.stream().map(sent -> (Decide) sent.request()).toList();
-    killAfterAFlush();
+    cluster.pass(0);
+    assertThat(told).containsExactly(Gate.WITHDRAWN);
+    startNode(3);
 
-    assertThat(answerAll()).containsExactly(record.key());
-    assertThat(resent).singleElement().matches(call -> call.firstSentAtMs() > 0);
-  }
-
-  private void assertOnlyTheNoteOfTheTimeIsLeft() {
-    assertThat(data.resolve(Backlog.FOLDER)).isDirectoryNotContaining(it -> !it.endsWith("time"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void hourOldCallsMakeWayForStoredOnesAndKeepTheirCopiesMeanwhile(boolean diskFills)
-      throws IOException {
-    for (int i = 0; i < 4; i++) {
-      gate.followUp(recordOf("r" + i, ONE), null);
-      backlog.flush();
-    }
-    refuseAll();
-    freeDiskBytes = diskFills ? 0 : Long.MAX_VALUE;
-    cluster.pass(FollowUps.PATIENCE_MS + FollowUps.PAUSE_MS);
-    assertThat(backlog.hasRoomInMemory()).isTrue();
-    backlog.flush();
-    killAfterAFlush();
-
-    freeDiskBytes = Long.MAX_VALUE;
-    assertThat(Set.copyOf(answerAll())).hasSize(4);
-  }
-
-  private void refuseAll() {
-    while (!cluster.unanswered.isEmpty()) {
-      cluster.answer(BUSY);
-    }
+    assertThat(finishAll()).containsExactly("k");
+    assertThat(folder).isEmptyDirectory();
   }
 
   @Test
-  void recordsThatDoNotFitInMemoryWaitOnDisk() {
-    List<String> keys = new ArrayList<>();
-    for (int i = 0; i < 20; i++) {
-      keys.add(ask(Kind.RECORD, "acme", null).key());
-      refuseAll();
-      backlog.flush();
-    }
-    assertThat(backlog.inMemory()).isEqualTo(3);
-    cluster.pass(FollowUps.PAUSE_MS);
+  void withAStuckDiskANodeSendsTheProxyOnAndStillTriesFromMemory() {
+    withdraw("acme", "k");
+    runWithoutTheDisk(5, _ -> BUSY);
+    assertThat(told).hasSize(1).doesNotContain(Gate.WITHDRAWN);
+    runWithoutTheDisk(5, this::decide);
 
-    assertThat(answerAll()).containsExactlyInAnyOrderElementsOf(keys);
-    assertOnlyTheNoteOfTheTimeIsLeft();
-    assertThat(backlog.storedBytes()).isZero();
+    assertThat(refunded).containsExactly("k");
+    assertThat(backlog.calls()).isZero();
   }
 
   @Test
   void whileTheDiskFailsMemoryStaysBoundedAndTheLossIsCounted() throws IOException {
-    Path obstacle = Files.createFile(data.resolve(Backlog.FOLDER));
-    for (int i = 0; i < 8; i++) {
-      gate.followUp(recordOf("r" + i, ONE), null);
-      backlog.flush();
-    }
-    Files.delete(obstacle);
+    Files.createFile(folder);
+    withdrawAndFlush("acme", 8);
 
-    assertThat(backlog.abandoned.sum()).isEqualTo(2);
-    assertThat(answerAll()).hasSize(6);
+    assertThat(backlog.abandoned.sum()).isEqualTo(5);
+    assertThat(told).hasSize(5).doesNotContain(Gate.WITHDRAWN);
+    assertThat(finishAll()).hasSize(3);
   }
 
   @Test
-  void theNextRunFinishesWhatAStopLeaves() throws IOException {
-    Decide inDoubt = charge();
+  void aBacklogThatStaysUndecidedDelaysAnotherWorkspaceByOneRound() throws IOException {
+    startNode(10);
+    withdrawAndFlush("lost", 100);
+    withdrawAndFlush("well", 5);
+    run(11, call -> call.workspace().equals("lost") ? BUSY : decide(call));
+
+    assertThat(refunded).hasSize(5);
+    assertThat(finishAll()).hasSize(105);
+    assertThat(backlog.abandoned.sum()).isZero();
+  }
+
+  @Test
+  void aSlowWorkspacesCallsTakeTurnsInAWindow() throws IOException {
+    startNode(1_000);
+    withdrawAndFlush("slow", FollowUpTries.WINDOW + 1);
+    withdraw("other", "k");
+    backlog.flush();
+    backlog.turnRing(cluster);
+    cluster.pass(0);
+    assertThat(cluster.unanswered).hasSize(FollowUpTries.WINDOW + 1);
+    cluster.pass(2_000);
+    runWithoutTheDisk(1, _ -> UNKNOWN);
+    assertThat(sent).hasSize(FollowUpTries.WINDOW + 1);
+    backlog.turnRing(cluster);
+    cluster.pass(0);
+
+    assertThat(cluster.unanswered)
+        .map(each -> ((Decide) each.request()).key())
+        .contains("slow" + FollowUpTries.WINDOW);
+  }
+
+  @Test
+  void aTrickleComesToShareItsFiles() throws IOException {
+    startNode(1_000);
+    withdrawAndFlush("acme", 100);
+    run(2, _ -> BUSY);
+
+    assertThat(backlog.storedBytes()).isLessThan(100 * 200);
+    assertThat(backlog.calls()).isEqualTo(100);
+  }
+
+  @Test
+  void theNextRunFinishesWhatAStopLeavesEvenOnAShortDisk() throws IOException {
+    freeDiskBytes = 100 << 10;
+    Decide inDoubt = ask(null);
     cluster.answer(UNKNOWN);
-    cluster.answer(BUSY);
-    Decide underWay = charge();
-    Decide record = ask(Kind.RECORD, "acme", null);
-    ask(Kind.CHARGE, "acme", "the proxy's");
+    Decide underWay = ask(null);
+    ask("the proxy's");
     gate.stop();
     cluster.answer(ALLOWED);
-    restart();
-    backlog.resume(gate::resume);
-    gate.stop();
-    restart();
-
-    assertThat(told).containsExactly(Status.UNKNOWN, Status.UNKNOWN);
-    assertThat(answerAll()).containsExactlyInAnyOrder(inDoubt.key(), underWay.key(), record.key());
-    assertOnlyTheNoteOfTheTimeIsLeft();
-  }
-
-  @Test
-  void theNextRunFinishesWhatAKillLeaves() throws IOException {
-    Decide inDoubt = charge();
-    cluster.answer(UNKNOWN);
-    cluster.answer(BUSY);
-    Decide record = recordAnswered(BUSY, BUSY);
-    killAfterAFlush();
-
-    assertThat(answerAll()).containsExactlyInAnyOrder(inDoubt.key(), record.key());
-    assertOnlyTheNoteOfTheTimeIsLeft();
-  }
-
-  @Test
-  void aRecordThatAKillLeavesMayHaveBeenBilled() throws IOException {
-    recordAnswered(BUSY, BUSY);
-    killAfterAFlush();
-    backlog.resume(gate::resume);
-
-    assertThat(((Decide) cluster.answer(COMMITTED)).firstSentAtMs()).isPositive();
-  }
-
-  @Test
-  void theNextRunBillsARecordThatAKillMetUnderWay() throws IOException {
-    Decide record = ask(Kind.RECORD, "acme", null);
-    killAfterAFlush();
-
-    assertThat(answerAll()).containsExactly(record.key());
-  }
-
-  @Test
-  @ExpectedToFail("calls are written down only every 50 ms")
-  void theNextRunBillsARecordThatCameJustBeforeAKill() throws IOException {
-    Decide record = ask(Kind.RECORD, "acme", null);
-    startNode(HEAP_FOR_THREE);
-
-    assertThat(answerAll()).containsExactly(record.key());
-  }
-
-  private void killAfterAFlush() throws IOException {
-    backlog.flush();
-    startNode(HEAP_FOR_THREE);
-  }
-
-  @Test
-  void aStopStoresACallOnceThoughItHasACopy() throws IOException {
-    Decide record = recordAnswered(BUSY, BUSY);
-    backlog.flush();
-
-    assertThat(sentByTheNextRun()).containsExactly(record);
-  }
-
-  @Test
-  void aStoredRecordSaysHowOldItIs() throws IOException {
-    Decide record = ask(Kind.RECORD, "acme", null);
-    gate.stop();
-    restart();
-    backlog.resume(gate::resume);
-
-    Decide resent = (Decide) cluster.answer(new Answer.Refused(Status.TOO_OLD, ""));
-    assertThat(resent.firstSentAtMs()).isPositive();
-    assertThat(resent.party()).isEqualTo(record.party());
-    assertThat(resent.amounts()).isEqualTo(ONE);
-    assertThat(backlog.abandoned.sum()).isEqualTo(1);
-  }
-
-  @Test
-  void aStoredRecordHasNoAgeUntilItMayHaveBeenBilled() throws IOException {
-    Decide refused = recordAnswered(BUSY, BUSY);
-    recordAnswered(UNKNOWN, BUSY);
-    recordAnswered(BUSY, UNKNOWN);
-    cluster.pass(FollowUps.PAUSE_MS);
-    refuseAll();
-    Decide spilled = recordAnswered(BUSY);
-    recordAnswered(UNKNOWN);
-
-    assertThat(sentByTheNextRun())
-        .hasSize(5)
-        .filteredOn(call -> call.firstSentAtMs() == 0)
-        .containsExactlyInAnyOrder(refused, spilled);
-    assertThat(sentByTheNextRun()).hasSize(5).allMatch(call -> call.firstSentAtMs() > 0);
-  }
-
-  @Test
-  void aStoredRecordIsDatedByTheClustersTime() throws IOException {
-    long tomorrowMs = System.currentTimeMillis() + DAY_MS;
-    backlog.noteClusterTime(tomorrowMs + DAY_MS);
-    recordAnswered(UNKNOWN, BUSY);
-
-    assertThat(sentByTheNextRun().getFirst().firstSentAtMs()).isGreaterThan(tomorrowMs);
-  }
-
-  @Test
-  void aSlowClockDatesNoRecordBeforeTheTimeThatTheLastRunKnew() throws IOException {
-    long clusterMs = System.currentTimeMillis() + 2 * DAY_MS;
-    backlog.noteClusterTime(clusterMs);
-    backlog.flush();
-    startInAnOutage(HEAP_FOR_THREE);
-    recordAnswered(UNKNOWN, BUSY);
-
-    assertThat(sentByTheNextRun().getFirst().firstSentAtMs()).isGreaterThanOrEqualTo(clusterMs);
-  }
-
-  @Test
-  void aSlowClockCannotMakeAnOldRecordPassForYoung() throws IOException {
-    recordAnswered(BUSY, BUSY);
-    gate.stop();
     backlog.close();
-    startInAnOutage(HEAP_FOR_THREE);
-    backlog.resume(gate::resume);
-    backlog.noteClusterTime(System.currentTimeMillis() + 2 * DAY_MS);
-    backlog.resume(gate::resume);
+    startNode(3);
 
-    assertThat(((Decide) cluster.answer(COMMITTED)).firstSentAtMs()).isPositive();
-  }
-
-  private Decide recordAnswered(Answer... answers) {
-    Decide record = ask(Kind.RECORD, "acme", null);
-    List.of(answers).forEach(cluster::answer);
-    return record;
-  }
-
-  private List<Decide> sentByTheNextRun() throws IOException {
-    gate.stop();
-    restart();
-    backlog.resume(gate::resume);
-    return cluster.unanswered.stream().map(sent -> (Decide) sent.request()).toList();
+    assertThat(told).map(Answer::status).containsExactly(Status.UNKNOWN, Status.UNKNOWN);
+    assertThat(finishAll()).containsExactlyInAnyOrder(inDoubt.key(), underWay.key());
   }
 
   @Test
-  void aDamagedFileBillsNothing() throws IOException {
-    ask(Kind.RECORD, "acme", null);
-    gate.stop();
-    restart();
-    try (var files = Files.list(data.resolve(Backlog.FOLDER))) {
-      Path file = files.filter(each -> each.toString().endsWith(".calls")).findAny().orElseThrow();
+  void noKillOrRefusalLosesAWithdrawalThatWasAccepted() throws IOException {
+    var random = new Random(1);
+    Set<String> accepted = new HashSet<>();
+    for (int i = 0; i < 300; i++) {
+      String key = "k" + i;
+      gate.withdraw(
+          Decide.charge("w" + i % 3, key, ONE),
+          answer -> accepted.add(answer.equals(Gate.WITHDRAWN) ? key : "k0"));
+      if (i > 0 && random.nextInt(10) == 0) {
+        startNode(3);
+      } else {
+        run(1, call -> random.nextBoolean() ? UNKNOWN : decide(call));
+      }
+    }
+
+    assertThat(finishAll()).containsAll(accepted);
+    assertThat(accepted).hasSizeGreaterThan(250);
+  }
+
+  @Test
+  void whatTheLastReleaseStoredIsFinished() throws IOException {
+    Files.createDirectory(folder);
+    for (String name : List.of("waiting.calls", "sent.begun.calls")) {
+      Files.copy(Path.of("src/test/resources/follow-ups-0.7.0", name), folder.resolve(name));
+    }
+    run(3, _ -> BUSY);
+    startNode(3);
+    sent.clear();
+
+    assertThat(finishAll()).containsExactlyInAnyOrder("withdrawal", "refund");
+    Amounts work = Amounts.of("tokens", 7);
+    long takenAtMs = 1_800_000_000_000L;
+    assertThat(sent)
+        .filteredOn(call -> call.op() == Op.RECORD)
+        .containsExactlyInAnyOrder(
+            new Decide(Op.RECORD, "acme", "record", work, 0, false, takenAtMs).by(Party.of("ann")),
+            new Decide(Op.RECORD, "acme", "sent-record", work, 0, false, takenAtMs));
+    assertThat(backlog.abandoned.sum()).isZero();
+  }
+
+  @Test
+  void aCallThatMayHaveOutlastedItsKeyIsCounted() {
+    long oldMs = System.currentTimeMillis() - 2 * FollowUpTries.SURELY_REMEMBERED_MS;
+    backlog.addAtStop(new FollowUp(Decide.charge("acme", "old", ONE).asFinishOnly(), oldMs));
+    backlog.addAtStop(FollowUp.withdrawing(Decide.charge("acme", "gone", ONE)).asRefund());
+    withdraw("acme", "never charged");
+    run(
+        3,
+        call ->
+            call.finishOnly()
+                ? new Answer.Closed(Status.VOIDED, false)
+                : new Answer.Refused(Status.NOT_FOUND, ""));
+
+    assertThat(backlog.abandoned.sum()).isEqualTo(2);
+    assertThat(backlog.calls()).isZero();
+  }
+
+  @Test
+  void aDamagedFileIsCountedAndStopsNoOther() throws IOException {
+    withdrawAndFlush("acme", 2);
+    try (var files = Files.list(folder)) {
+      Path file = files.findAny().orElseThrow();
       byte[] text = Files.readAllBytes(file);
-      text[60] = (byte) (text[60] == 'Y' ? 'Z' : 'Y');
+      text[20] = (byte) (text[20] == 'Y' ? 'Z' : 'Y');
       Files.write(file, text);
     }
 
-    assertThat(answerAll()).isEmpty();
+    assertThat(finishAll()).hasSize(1);
     assertThat(backlog.abandoned.sum()).isEqualTo(1);
-    backlog.flush();
-    assertThat(backlog.storedBytes()).isZero();
   }
 
   @Test
-  void aFileThatCannotBeDeletedIsTriedAgain() throws IOException {
-    ask(Kind.RECORD, "acme", null);
-    backlog.flush();
-    Path folder = data.resolve(Backlog.FOLDER);
+  void filesThatCannotBeReplacedStayWholeWhileTheirCallsGoOn() throws IOException {
+    withdrawAndFlush("acme", 2);
+    run(1, call -> call.key().equals("acme0") ? decide(call) : BUSY);
     Path away = Files.move(folder, data.resolve("away"));
     Files.createFile(folder);
-    answerAll();
+    run(3, this::decide);
+    assertThat(refunded).hasSize(2);
     assertThat(backlog.storedBytes()).isPositive();
     Files.delete(folder);
     Files.move(away, folder);
-    backlog.flush();
+    finishAll();
 
-    assertThat(backlog.storedBytes()).isZero();
-    assertOnlyTheNoteOfTheTimeIsLeft();
+    assertThat(folder).isEmptyDirectory();
+    assertThat(List.of(backlog.refunded.sum(), backlog.abandoned.sum())).containsExactly(2L, 0L);
   }
 
   @Test
   void theFilesTakeAQuarterOfWhatAShortDiskHasLeft() {
     freeDiskBytes = (1 << 20) + 4 * 10_000;
-    List<Answer> answers = new ArrayList<>();
-    for (int i = 0; i < 20; i++) {
-      answers.add(gate.followUp(recordOf("r" + i, ONE), null));
-      backlog.flush();
-    }
+    withdrawAndFlush("acme", 20);
 
     assertThat(backlog.storedBytes()).isBetween(10_000L, 15_000L);
-    assertThat(answers).filteredOn(Gate.GIVEN_UP::equals).hasSize(20 - answerAll().size());
-  }
-
-  @Test
-  void recordsThatDoNotFitInMemoryWaitEvenOnAShortDisk() {
-    freeDiskBytes = 100 << 20;
-    for (int i = 0; i < 20; i++) {
-      gate.followUp(recordOf("r" + i, ONE), null);
-      backlog.flush();
-    }
-
-    assertThat(answerAll()).hasSize(20);
-  }
-
-  @Test
-  void aTrickleOfRecordsSharesItsFiles() throws IOException {
-    startNode(50 * HEAP_FOR_THREE);
-    List<String> keys = new ArrayList<>();
-    for (int i = 0; i < 300; i++) {
-      keys.add(recordOf("r" + i, ONE).key());
-      gate.followUp(recordOf("r" + i, ONE), null);
-      backlog.flush();
-    }
-    assertThat(backlog.storedBytes()).isLessThan(300 * 200);
-    killAfterAFlush();
-
-    assertThat(answerAll()).containsExactlyInAnyOrderElementsOf(keys);
-    assertOnlyTheNoteOfTheTimeIsLeft();
-  }
-
-  @Test
-  void aStopStoresItsRecordsEvenBeyondThatQuarter() throws IOException {
-    freeDiskBytes = 100 << 10;
-    Decide record = recordAnswered(BUSY, BUSY);
-
-    assertThat(sentByTheNextRun()).map(Decide::key).containsExactly(record.key());
-  }
-
-  @Test
-  void aKillOnAShortDiskLeavesTheirCopies() throws IOException {
-    freeDiskBytes = 100 << 20;
-    Decide record = recordAnswered(BUSY, BUSY);
-    killAfterAFlush();
-
-    assertThat(answerAll()).containsExactly(record.key());
-  }
-
-  @Test
-  void spareCopiesLeaveMostOfWhatADiskHasLeft() throws IOException {
-    startNode(100 * HEAP_FOR_THREE);
-    freeDiskBytes = 2 << 20;
-    for (int i = 0; i < 150; i++) {
-      gate.followUp(recordOf("r" + i, ONE), null);
-      backlog.flush();
-    }
-
-    assertThat(backlog.storedBytes()).isBetween(1L, freeDiskBytes / 4);
-  }
-
-  @Test
-  void aRecordWaitsUntilItsTokenIsOutOfDoubt() throws IOException {
-    gate.followUp(recordOf("r1", ONE), "hash");
-    gate.stop();
-    restart();
-    assertThat(answerAll()).isEmpty();
-    access = Access.FULL;
-    cluster.pass(FollowUps.PAUSE_MS);
-
-    assertThat(answerAll()).containsExactly(recordOf("r1", ONE).key());
-  }
-
-  @Test
-  void aRevocationUndoesOnlyTheRecordsThatCameAfterItsTokenWasLastHonoured() {
-    long nowMs = System.currentTimeMillis();
-    for (int i = 0; i < 5; i++) {
-      gate.followUp(recordOf("before" + i, ONE), "hash");
-    }
-    var granted = new Access.Granted(List.of(Scope.DECIDE), null);
-    backlog.noteTokens(List.of(new StoredToken("proxy", "hash", granted)), nowMs + DAY_MS);
-    backlog.noteClusterTime(nowMs + DAY_MS + 1);
-    gate.followUp(recordOf("after", ONE), "hash");
-    access = new Access.None(new Answer.Refused(Status.UNAUTHORIZED, ""));
-    cluster.pass(FollowUps.PAUSE_MS);
-
-    assertThat(answerAll()).hasSize(5).allMatch(key -> key.contains("before"));
-    assertThat(backlog.abandoned.sum()).isEqualTo(1);
-  }
-
-  @Test
-  void aTokenThatTurnsOutRevokedBillsNothing() {
-    gate.followUp(recordOf("r1", ONE), "hash");
-    access = new Access.None(new Answer.Refused(Status.UNAUTHORIZED, ""));
-    cluster.pass(FollowUps.PAUSE_MS);
-
-    assertThat(answerAll()).isEmpty();
-    assertThat(backlog.open.sum()).isZero();
+    assertThat(finishAll()).hasSize(20 - backlog.abandoned.intValue());
   }
 }

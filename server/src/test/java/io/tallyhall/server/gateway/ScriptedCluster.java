@@ -43,6 +43,7 @@ final class ScriptedCluster implements ClusterLink {
     return oldest.request;
   }
 
+  /** Also runs the tasks that are due already. */
   void pass(long ms) {
     nowMs += ms;
     while (!tasks.isEmpty() && tasks.element().atMs <= nowMs) {
