@@ -14,6 +14,7 @@ from contextlib import contextmanager
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from subprocess import Popen
 from tempfile import TemporaryDirectory
 
 import pytest
@@ -70,7 +71,7 @@ def command_for(settings: Path) -> list[str]:
     paths = "".join(f"{kind}_temp_path {kind};" for kind in kinds)
     main = settings.with_name("main.conf")
     main.write_text(
-        f"daemon off; pid pid; events {{}} http {{ access_log off; {paths} include {settings}; }}"
+        f"daemon off; pid pid; events {{}} http {{ access_log all; {paths} include {settings}; }}"
     )
     return ["/usr/sbin/nginx", "-e", "stderr", "-p", str(settings.parent), "-c", str(main)]
 
@@ -78,7 +79,7 @@ def command_for(settings: Path) -> list[str]:
 @contextmanager
 def proxy(
     name: str, cluster: Cluster, workspace: str, edits: dict[str, str] | None = None
-) -> Iterator[None]:
+) -> Iterator[Popen[str]]:
     with TemporaryDirectory() as temporary, serving(Echo) as application:
         folder = Path(temporary)
         folder.chmod(0o755)
@@ -99,9 +100,9 @@ def proxy(
         }.items():
             settings = settings.replace(old, new)
         (folder / name).write_text(settings)
-        with running(*command_for(folder / name)):
+        with running(*command_for(folder / name)) as process:
             until(lambda: ask("ann", password="wrong").code == 401)
-            yield
+            yield process
 
 
 def ask(user: str, headers: Headers = (), password: str = "secret", path: str = "/a") -> Response:

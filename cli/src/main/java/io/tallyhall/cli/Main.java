@@ -4,6 +4,7 @@ import io.tallyhall.bench.BenchCommand;
 import io.tallyhall.bench.ChaosCommand;
 import io.tallyhall.bench.DemoCommand;
 import io.tallyhall.cli.remote.BackupCommands;
+import io.tallyhall.cli.remote.BillLogCommand;
 import io.tallyhall.cli.remote.ClusterCommands;
 import io.tallyhall.cli.remote.CustomerCommand;
 import io.tallyhall.cli.remote.ExportCommand;
@@ -64,6 +65,7 @@ import picocli.CommandLine.ScopeType;
       WorkspaceCommands.Workspaces.class,
       ExportCommand.class,
       FeedCommand.class,
+      BillLogCommand.class,
       HistoryCommand.class,
       ClusterCommands.ShowStatus.class,
       ClusterCommands.Nodes.class,

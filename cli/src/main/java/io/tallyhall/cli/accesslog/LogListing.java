@@ -1,0 +1,97 @@
+package io.tallyhall.cli.accesslog;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Finds a log and the files that it has been rotated to. */
+public final class LogListing {
+  private static final Pattern NUMBER_OR_DATE = Pattern.compile("[._-][0-9].*");
+
+  enum Role {
+    ROTATED,
+    /** Its name only begins like the log's, so it may be something else. */
+    NAMESAKE,
+    CURRENT
+  }
+
+  /**
+   * @param stamp changes if another file takes its name, or if a rotated one is written to
+   */
+  record Found(Path path, Role role, long changedAtMs, String stamp) {}
+
+  private final Path log;
+  private final List<Path> rotated;
+
+  /**
+   * @param rotated further places, each with a glob as its last part
+   */
+  public LogListing(Path log, List<Path> rotated) {
+    this.log = log.toAbsolutePath().normalize();
+    this.rotated = rotated.stream().map(each -> each.toAbsolutePath().normalize()).toList();
+  }
+
+  Path log() {
+    return log;
+  }
+
+  /** The oldest first. */
+  List<Found> list() throws IOException {
+    Map<Path, Role> roles = new HashMap<>();
+    String name = log.getFileName().toString();
+    for (Path file : filesBeside(log, "*")) {
+      String other = file.getFileName().toString();
+      if (other.startsWith(name)) {
+        boolean isNumbered = NUMBER_OR_DATE.matcher(other.substring(name.length())).matches();
+        roles.put(file, isNumbered ? Role.ROTATED : Role.NAMESAKE);
+      }
+    }
+    for (Path glob : rotated) {
+      filesBeside(glob, glob.getFileName().toString())
+          .forEach(file -> roles.put(file, Role.ROTATED));
+    }
+    roles.put(log, Role.CURRENT);
+    List<Found> found = new ArrayList<>();
+    for (Map.Entry<Path, Role> each : roles.entrySet()) {
+      addIfThere(each.getKey(), each.getValue(), found);
+    }
+    found.sort(
+        Comparator.comparing((Found file) -> file.role == Role.CURRENT)
+            .thenComparing(Found::changedAtMs)
+            .thenComparing(Found::path));
+    return found;
+  }
+
+  private static List<Path> filesBeside(Path file, String glob) throws IOException {
+    List<Path> files = new ArrayList<>();
+    try (DirectoryStream<Path> all =
+        Files.newDirectoryStream(requireNonNull(file.getParent()), glob)) {
+      all.forEach(files::add);
+    }
+    return files;
+  }
+
+  private static void addIfThere(Path path, Role role, List<Found> found) throws IOException {
+    BasicFileAttributes file;
+    try {
+      file = Files.readAttributes(path, BasicFileAttributes.class);
+    } catch (NoSuchFileException rotatedMeanwhile) {
+      return;
+    }
+    if (file.isRegularFile()) {
+      String state = role == Role.CURRENT ? "" : " " + file.size() + " " + file.lastModifiedTime();
+      found.add(new Found(path, role, file.lastModifiedTime().toMillis(), file.fileKey() + state));
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.tallyhall.cli.accesslog;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * A line that the cluster has not decided yet. A record that may have been billed says since when,
+ * so that a cluster that has forgotten its key refuses it. Any other can wait for ever.
+ */
+record WaitingLine(String file, long offset, String line, ObjectNode request) {
+  private static final String FIRST_SENT_AT = "first_sent_at";
+
+  /** Keeps an earlier date. A key can be refunded only once, so a refund needs none. */
+  static void date(ObjectNode request, Instant at) {
+    if (!request.has(FIRST_SENT_AT) && request.path("op").asText().equals("record")) {
+      request.put(FIRST_SENT_AT, at.truncatedTo(ChronoUnit.MILLIS).toString());
+    }
+  }
+
+  WaitingLine sentAt(Instant now) {
+    ObjectNode dated = request.deepCopy();
+    date(dated, now);
+    return new WaitingLine(file, offset, line, dated);
+  }
+
+  Rejection rejected(String why) {
+    return new Rejection(why, file, offset, line, request.path("key").asText());
+  }
+}
