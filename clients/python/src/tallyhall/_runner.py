@@ -29,11 +29,11 @@ class Runner:
         self._unfinished, self._wakes_at = 0, math.inf
         self._has_thread = threading.Lock()
 
-    def start(self, steps: Steps[object], send: Send, by: float = 0) -> None:
-        """Begins them by that time on a daemon thread, which does not hold up an exit."""
+    def start(self, steps: Steps[object], send: Send, within: float = -math.inf) -> None:
+        """Begins them within those seconds on a daemon thread, which does not hold up an exit."""
         self._inbox.items.append(partial(self._step, steps, send, None))
         # Most scopes have ended when the thread next wakes, and then need no timer.
-        if self._wakes_at > by:
+        if self._wakes_at > time.monotonic() + within:
             self._inbox.put(lambda: None)
         if not self._has_thread.locked():
             start_daemon("tallyhall-scopes", self._run_for_ever)

@@ -95,8 +95,8 @@ class Scope:
             self._kept_until = max(self._kept_until, self._ran_at + max(seconds, self._ttl))
             if not self._is_kept:
                 unsettled.add(self)
-                look_at = min(time.monotonic() + REPORT_SECONDS, self._extend_at)
-                background().start(self._keep(look_at), self.send, look_at)
+                look_at = min(self._ran_at + REPORT_SECONDS, self._extend_at)
+                background().start(self._keep(look_at), self.send, look_at - self._ran_at)
                 self._is_kept = True
 
     def end(self, *, succeeded: bool) -> None:
