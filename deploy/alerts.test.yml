@@ -72,3 +72,24 @@ tests:
       - expr: count(ALERTS{alertstate="firing",alertname="TallyhallStateFilling"})
         eval_time: 20m
         exp_samples: [{labels: '{}', value: 1}]
+  - name: one loss of each kind is told of for a while, on an old node and on a new one
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_gateway_abandoned_total{instance="old"}', values: 0x70 1x90}
+      - {series: 'tallyhall_gateway_abandoned_total{instance="new"}', values: _x70 1x90}
+      - {series: 'tallyhall_webhooks_dropped_total{instance="old"}', values: 0x70 1x90}
+      - {series: 'tallyhall_webhooks_dropped_total{instance="new"}', values: _x70 1x90}
+      - {series: 'tallyhall_gateway_refused_records_total', values: 0x70 1x90}
+    promql_expr_test:
+      - expr: &losses count by (alertname) (ALERTS{alertstate="firing",alertname=~".*(Gateway|Webhooks).*"})
+        eval_time: 65m
+        exp_samples: []
+      - expr: *losses
+        eval_time: 75m
+        exp_samples:
+          - {labels: '{alertname="TallyhallGatewayCallsAbandoned"}', value: 2}
+          - {labels: '{alertname="TallyhallGatewayRecordsRefused"}', value: 1}
+          - {labels: '{alertname="TallyhallWebhooksDropped"}', value: 2}
+      - expr: *losses
+        eval_time: 150m
+        exp_samples: []

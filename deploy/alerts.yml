@@ -98,3 +98,20 @@ groups:
         expr: tallyhall_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations: {summary: "Run `tallyhall credentials` again, and restart the nodes in turn."}
+      # Each of these counts a loss. A new node may count one before it is first scraped.
+      - alert: TallyhallGatewayCallsAbandoned
+        expr: >-
+          increase(tallyhall_gateway_abandoned_total[1h]) > 0
+          or (tallyhall_gateway_abandoned_total > 0 unless tallyhall_gateway_abandoned_total offset 1h)
+        labels: {severity: ticket}
+        annotations: {summary: "Requests that were not served may stay billed. The node's log has their keys."}
+      - alert: TallyhallGatewayRecordsRefused
+        expr: increase(tallyhall_gateway_refused_records_total[15m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "Envoy reports finished work, which is not billed. Use `tallyhall bill-log`."}
+      - alert: TallyhallWebhooksDropped
+        expr: >-
+          increase(tallyhall_webhooks_dropped_total[1h]) > 0
+          or (tallyhall_webhooks_dropped_total > 0 unless tallyhall_webhooks_dropped_total offset 1h)
+        labels: {severity: ticket}
+        annotations: {summary: "Alerts were given up before the webhook's receiver took them."}

@@ -70,7 +70,9 @@ def charges(it):
 
 def all_work(it):
     """A finish-only resend says whether each charge was made."""
-    answers = batch("charge", it.name, [*CHARGES[0], *CHARGES[1]], amounts={"t": 200}, finish_only=True)
+    answers = batch(
+        "charge", it.name, [*CHARGES[0], *CHARGES[1]], amounts={"t": 200}, finish_only=True
+    )
     return 20 + 8000 + 200 * sum(answer["status"] == "allowed" for answer in answers)
 
 

@@ -56,4 +56,6 @@ def billed():
 
 
 eventually(lambda: billed() == sent, 10)
-verdict(f"of {sent} requests, {allowed} allowed and {billed()} billed", {allowed, billed()} != {sent})
+verdict(
+    f"of {sent} requests, {allowed} allowed and {billed()} billed", {allowed, billed()} != {sent}
+)

@@ -92,7 +92,9 @@ class Site:
                 follower.kill()
 
     def once(self, *more: str, **how: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run(**self.command("--once", *more, **how), capture_output=True, text=True)
+        return subprocess.run(
+            **self.command("--once", *more, **how), capture_output=True, text=True
+        )
 
     def append(self, **fields: Any) -> None:
         with self.log.open("a") as log:
