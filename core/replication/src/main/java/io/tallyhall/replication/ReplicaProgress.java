@@ -8,6 +8,7 @@ import java.util.List;
  * @param base a peer that lacks the entry at this index needs a snapshot
  * @param lostRecords whether it cannot give one, since its key records are damaged
  * @param unapplied the commands after {@code applied} and before any split, committed or not
+ * @param swapping none, or the voter that is leaving and the one that replaces it
  */
 public record ReplicaProgress(
     long base,
@@ -15,4 +16,5 @@ public record ReplicaProgress(
     long applied,
     long lastTerm,
     long lastIndex,
-    List<byte[]> unapplied) {}
+    List<byte[]> unapplied,
+    List<Long> swapping) {}

@@ -373,7 +373,8 @@ public final class ReplicaHost {
             .takeWhile(entry -> entry.kind() != AppliedState.SPLIT && !replica.isStopped())
             .filter(entry -> entry.kind() == AppliedState.COMMAND)
             .map(Entry::command)
-            .toList());
+            .toList(),
+        raft.appliedMembership().swapping());
   }
 
   /** From 0 to 1. A follower sends snapshots for its leader unless it is the fuller of the two. */

@@ -77,6 +77,22 @@ final class Runbook {
     world.after(LOOK_EVERY, this::look);
   }
 
+  /** Asks each of these machines once. */
+  void setClocksIfAdvised(List<Machine> machines) {
+    for (Machine asked : machines) {
+      call(
+          asked,
+          new AdminRequest.ReadStatus(),
+          reply -> {
+            if (reply instanceof AdminReply.Health health
+                && health.risks().stream().anyMatch(risk -> risk.endsWith("check the clocks"))) {
+              world.reached("the operator set clocks that were no minority");
+              machines.forEach(machine -> machine.setClockJump(0));
+            }
+          });
+    }
+  }
+
   /** After a power cut everywhere, a wrong clock beside a lost machine can leave only ties. */
   private void setClocksIfNoneAgree(AdminReply.Health health) {
     if (health.unavailableRanges() == health.ranges()

@@ -31,7 +31,12 @@ final class Slowness {
         () ->
             "%s is delayed %d ms out and %d ms in"
                 .formatted(machine.name(), out / MILLI, (roundTrip - out) / MILLI));
-    return cluster.network().delay(machine, out, roundTrip - out);
+    Runnable gapsEnd = cluster.noteGaps(machine, out);
+    Runnable delayEnds = cluster.network().delay(machine, out, roundTrip - out);
+    return () -> {
+      delayEnds.run();
+      gapsEnd.run();
+    };
   }
 
   Runnable starve(Machine machine) {
@@ -39,7 +44,11 @@ final class Slowness {
     world.trace(() -> machine.name() + " runs after every " + pause / MILLI + " ms");
     boolean[] over = {false};
     starve(machine, pause, () -> over[0]);
-    return () -> over[0] = true;
+    Runnable gapsEnd = cluster.noteGaps(machine, pause);
+    return () -> {
+      over[0] = true;
+      gapsEnd.run();
+    };
   }
 
   private void starve(Machine machine, long pause, BooleanSupplier over) {

@@ -311,6 +311,7 @@ public final class SimulatedProcess implements Clock {
     return hasBeenReady;
   }
 
+  /** Rises as a pause begins, and as it ends. */
   int pauses() {
     return pauses;
   }
@@ -335,6 +336,7 @@ public final class SimulatedProcess implements Clock {
   }
 
   void resume() {
+    pauses += paused ? 1 : 0;
     if (asleepSince != NEVER) {
       long slept = world.nanos() - asleepSince;
       nanosOrigin -= slept;

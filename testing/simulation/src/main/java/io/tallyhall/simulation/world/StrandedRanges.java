@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ranges that must wait for a dead machine: rot has cost a voter key records, and too few of the
- * others can do without the snapshot that it cannot give. A range whose sound, running voters are a
- * majority is never excused.
+ * others can do without the snapshot that it cannot give. Or a slow voter was silent for so long
+ * that it was removed. A range whose sound, running voters are a majority is never excused.
  */
 public final class StrandedRanges {
   private StrandedRanges() {}
@@ -33,10 +33,21 @@ public final class StrandedRanges {
 
   private static Stream<ReplicaView> views(SimulatedCluster cluster) {
     return cluster.machines().stream()
-        .filter(Machine::hasHadRot)
         .flatMap(
             machine ->
-                machine.replicas().stream().filter(view -> isStranded(cluster, machine, view)));
+                machine.replicas().stream()
+                    .filter(
+                        view ->
+                            (machine.hasHadRot() && isStranded(cluster, machine, view))
+                                || hasGivenUpASlowVoter(cluster, view)));
+  }
+
+  /** The removal is logged, and so counts, but lacks the majority to be committed. */
+  private static boolean hasGivenUpASlowVoter(SimulatedCluster cluster, ReplicaView view) {
+    return cluster.passingForDead().stream()
+            .anyMatch(slow -> slow.isAmong(view.voters()) && !slow.isAmong(view.electors()))
+        && 2 * cluster.machines().stream().filter(m -> m.isAmong(view.electors())).count()
+            <= view.electors().size();
   }
 
   private static boolean isStranded(SimulatedCluster cluster, Machine rotten, ReplicaView view) {

@@ -7,7 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StrandedRangesTest {
-  private static final ReplicaProgress ROTTEN = new ReplicaProgress(38, true, 50, 1, 50, List.of());
+  private static final ReplicaProgress ROTTEN =
+      new ReplicaProgress(38, true, 50, 1, 50, List.of(), List.of());
 
   @Test
   void aRangeWaitsIfItsOtherRunningVoterNeedsASnapshot() {
@@ -28,7 +29,7 @@ class StrandedRangesTest {
 
   @Test
   void notIfNoRecordsAreLost() {
-    ReplicaProgress whole = new ReplicaProgress(38, false, 50, 1, 50, List.of());
+    ReplicaProgress whole = new ReplicaProgress(38, false, 50, 1, 50, List.of(), List.of());
 
     assertThat(StrandedRanges.mustWait(whole, List.of(whole), 1, 3)).isFalse();
   }
@@ -44,6 +45,6 @@ class StrandedRangesTest {
   }
 
   private static ReplicaProgress soundAt(long index) {
-    return new ReplicaProgress(0, false, index, 1, index, List.of());
+    return new ReplicaProgress(0, false, index, 1, index, List.of(), List.of());
   }
 }
