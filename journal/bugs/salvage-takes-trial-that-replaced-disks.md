@@ -10,6 +10,6 @@
 
 **Cost.** A salvage now also fails beside such an outsider, until one of the two nodes is stopped.
 
-**Left.** In this case `status` still advises putting back node2's former disk. Only the salvage names the two folders.
+**`status` had the same fault** until 0.8.0, and advised putting back node2's former disk. Nodes now report all their rivals, and a range without a majority waits for the choice if any of its voters has one. `RisksTest.besideATrialThatReplacedDisksBothFoldersAreNamed` shows that.
 
 **Test.** `SalvageSourcesTest.aSalvageDoesNotTakeATrialThatReplacedDisks`. Its first form restarted the real node too, and passed without the fix. On real processes the salvage now refuses with one or two disks replaced, and keeps all 24 keys if node1 has its real, older folder.

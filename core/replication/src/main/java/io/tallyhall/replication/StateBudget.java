@@ -34,6 +34,9 @@ public interface StateBudget {
     return true;
   }
 
+  /** For {@code status}, since the figures alone do not show whether anyone is refused. */
+  default void noteRefusedWorkspace() {}
+
   /** A workspace may grow for as long as it then takes no more than is then free. */
   static boolean fitsShare(long takenBytes, long addedBytes, long freeBytes) {
     return takenBytes + addedBytes <= freeBytes - addedBytes;

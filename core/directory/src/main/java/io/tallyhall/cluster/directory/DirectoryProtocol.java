@@ -72,6 +72,9 @@ public final class DirectoryProtocol {
    * @param unreached the names of the peers that have long answered none of its heartbeats
    * @param closedPorts the names of the running peers whose binary ports it cannot reach
    * @param clockErrorMillis how far its time of day is ahead of the agreed time; 0 if they agree
+   * @param hearsTooFewClocks it has no time, though no clock that it hears disagrees with its own
+   * @param refusesWorkspaces it has lately refused a new workspace for want of memory
+   * @param rivals the names of the peers whose folders have another history
    */
   public record Report(
       Member member,
@@ -90,7 +93,10 @@ public final class DirectoryProtocol {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unready,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unreached,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> closedPorts,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long clockErrorMillis) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long clockErrorMillis,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hearsTooFewClocks,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean refusesWorkspaces,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> rivals) {
 
     /** The same, with every stuck replica in {@code stuck}. */
     Report spelledOut() {
@@ -115,7 +121,10 @@ public final class DirectoryProtocol {
           unready,
           unreached,
           closedPorts,
-          clockErrorMillis);
+          clockErrorMillis,
+          hearsTooFewClocks,
+          refusesWorkspaces,
+          rivals);
     }
   }
 

@@ -51,6 +51,7 @@ public final class NodeReports {
   private final Map<Long, List<Long>> behindByGroup = new TreeMap<>();
   private final Map<Long, Long> stalledLeaders = new TreeMap<>();
   private final Map<Long, Map<Long, ReplicaStop>> stopsByGroup = new TreeMap<>();
+  private final Map<Long, List<String>> rivalsByNode = new HashMap<>();
   private final NodeRisks risks = new NodeRisks();
   private int merging;
 
@@ -66,6 +67,9 @@ public final class NodeReports {
       return;
     }
     risks.note(report);
+    if (!report.rivals().isEmpty()) {
+      rivalsByNode.put(node, report.rivals());
+    }
     merging += report.merging() ? 1 : 0;
     rangesLedByReporter.put(node, report.load().leaders());
     report.led().forEach(range -> namedAsLed.add(range.group()));
@@ -237,6 +241,11 @@ public final class NodeReports {
 
   int nodesUp() {
     return (int) upNames.stream().filter(name -> !silentMembers.containsValue(name)).count();
+  }
+
+  /** The names of the nodes whose folders have another history than that one's. */
+  List<String> rivalsOf(long node) {
+    return rivalsByNode.getOrDefault(node, List.of());
   }
 
   boolean lacksTime(long node) {

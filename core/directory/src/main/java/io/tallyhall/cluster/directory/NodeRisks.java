@@ -8,9 +8,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** What makes it unsafe to stop a node, though every replica runs and is up to date. */
+/** What an operator must see to, though every replica may run and be up to date. */
 final class NodeRisks {
   private final Set<String> unready = new TreeSet<>();
+  private final Set<String> refusingWorkspaces = new TreeSet<>();
+  private final Set<String> rivalries = new TreeSet<>();
   private final Map<String, Set<String>> unreached = new TreeMap<>();
 
   /** By node, one that cannot reach its binary port. */
@@ -25,11 +27,13 @@ final class NodeRisks {
   void note(Report report) {
     String name = report.member().name();
     if (report.unready()) {
-      unready.add(
-          name
-              + (report.knowsTime()
-                  ? " is not ready; see its log"
-                  : " is not ready, and has no agreed time; check the clocks"));
+      unready.add(name + " is not ready" + whyUnready(report));
+    }
+    if (report.refusesWorkspaces()) {
+      refusingWorkspaces.add(name);
+    }
+    for (String rival : report.rivals()) {
+      rivalries.add(name.compareTo(rival) < 0 ? name + " and " + rival : rival + " and " + name);
     }
     report.closedPorts().forEach(other -> closedPorts.putIfAbsent(other, name));
     if (!report.expired()) {
@@ -43,9 +47,26 @@ final class NodeRisks {
     }
   }
 
+  private static String whyUnready(Report report) {
+    if (report.knowsTime()) {
+      return "; see its log";
+    }
+    return report.hearsTooFewClocks()
+        ? ", since it hears too few of its peers; start them, or check the network"
+        : ", and has no agreed time; check the clocks";
+  }
+
   Stream<String> sentences() {
     return Stream.of(
+            rivalries.stream()
+                .map(
+                    "the folders of %s have different histories; stop the node whose folder ran in a trial, and keep that folder"
+                        ::formatted),
             unready.stream(),
+            refusingWorkspaces.stream()
+                .map(
+                    "%s has refused new workspaces in the last minute, since its memory or a peer's has no room for them; give the nodes more heap, or add nodes"
+                        ::formatted),
             unreached.keySet().stream().flatMap(this::brokenLinksOf),
             closedPorts.entrySet().stream()
                 .filter(port -> shouldGreet.contains(port.getKey()))

@@ -38,6 +38,7 @@ public final class WaitAdvice {
   AdminReply.Wait waitForAMajority(RangeDescriptor group, boolean isDirectoryDown) {
     List<StuckOn> stuck = reports.stuckAmong(group, group.voters());
     return waitForAChoice(group, stuck)
+        .or(() -> waitForAChoiceOfAVoter(group, stuck))
         .or(() -> waitForRenewal(group, group.voters(), stuck))
         .orElseGet(() -> explain(group, stuck, isDirectoryDown));
   }
@@ -164,26 +165,38 @@ public final class WaitAdvice {
 
   /** It advises no vouch, since only the operator knows which folder ran in a trial. */
   private Optional<AdminReply.Wait> waitForAChoice(RangeDescriptor group, List<StuckOn> stuck) {
+    return stuck.stream()
+        .filter(each -> each.stuck().waitsFor() == ReplicaView.Wait.RIVALS)
+        .max(Comparator.comparingInt(each -> each.stuck().unheard().size()))
+        .map(
+            each ->
+                waitForAChoice(
+                    group,
+                    stuck,
+                    each.node(),
+                    each.stuck().unheard().stream().map(reports::name).toList()));
+  }
+
+  /** A trial's range may have members that never were, and advice on those would mislead. */
+  private Optional<AdminReply.Wait> waitForAChoiceOfAVoter(
+      RangeDescriptor group, List<StuckOn> stuck) {
+    return group.voters().stream()
+        .filter(voter -> !reports.rivalsOf(voter).isEmpty())
+        .findFirst()
+        .map(voter -> waitForAChoice(group, stuck, voter, reports.rivalsOf(voter)));
+  }
+
+  private AdminReply.Wait waitForAChoice(
+      RangeDescriptor group, List<StuckOn> stuck, long node, List<String> rivals) {
     String remedy =
         nodesOf(stuck, StuckReplica::damaged).isEmpty()
             ? "stop the side that ran in a trial, keep its folders, and vouch for any node that still waits"
             : "one is also damaged or old, so put back the real, newest folders or, if those are lost for good, stop one side and run backup --salvage";
-    return stuck.stream()
-        .filter(each -> each.stuck().waitsFor() == ReplicaView.Wait.RIVALS)
-        .max(Comparator.comparingInt(each -> each.stuck().unheard().size()))
-        .map(each -> waitForAChoice(group, each.node(), each.stuck().unheard(), remedy));
-  }
-
-  private AdminReply.Wait waitForAChoice(
-      RangeDescriptor group, long node, List<Long> rivals, String remedy) {
     String text =
         "a choice between the folders of %s on one side and %s on the other, which have different histories: %s"
-            .formatted(
-                reports.name(node),
-                rivals.stream().map(reports::name).sorted().collect(joining(", ")),
-                remedy);
+            .formatted(reports.name(node), rivals.stream().sorted().collect(joining(", ")), remedy);
     List<String> both =
-        Stream.concat(Stream.of(node), rivals.stream()).map(reports::name).sorted().toList();
+        Stream.concat(Stream.of(reports.name(node)), rivals.stream()).sorted().toList();
     return new AdminReply.Wait(group.group(), text, both, null);
   }
 

@@ -250,7 +250,10 @@ public final class NodeReporter {
         !isReady.getAsBoolean(),
         heartbeats.unreached(),
         heartbeats.closedPorts(),
-        agreedClock.isOwnClockWrong() ? agreedClock.errorMillis() : 0);
+        agreedClock.isOwnClockWrong() ? agreedClock.errorMillis() : 0,
+        !silent.isEmpty() && !agreedClock.isKnown() && !agreedClock.hasADispute(),
+        host.memory().hasLatelyRefusedAWorkspace(),
+        host.peersOfAnotherHistory().stream().map(book::nameOf).distinct().toList());
   }
 
   private void receive(@Nullable ReportReply reply) {

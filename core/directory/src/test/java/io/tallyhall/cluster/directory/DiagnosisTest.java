@@ -384,7 +384,10 @@ class DiagnosisTest {
             false,
             List.of(),
             List.of(),
-            0));
+            0,
+            false,
+            false,
+            List.of()));
   }
 
   private void missing(long node, long silent, List<RangeLoad> led) {
@@ -407,7 +410,10 @@ class DiagnosisTest {
             false,
             List.of(),
             List.of(),
-            0));
+            0,
+            false,
+            false,
+            List.of()));
   }
 
   private HealthCheck check() {
@@ -468,7 +474,10 @@ class DiagnosisTest {
         false,
         List.of(),
         List.of(),
-        0);
+        0,
+        false,
+        false,
+        List.of());
   }
 
   private Health health(List<Long> voters, List<Long> learners) {

@@ -192,6 +192,18 @@ public final class MajorityClock implements AgreedClock {
     return ownClockWrong;
   }
 
+  /** Whether any clock that is heard, or this machine's own, gives a reason to doubt the time. */
+  public boolean hasADispute() {
+    long now = checkOwnClocks();
+    Vote own = ownVote(now);
+    return step != null
+        || refusingJump
+        || !own.carries(own.wall())
+        || votes.values().stream()
+            .filter(vote -> isLately(vote.heardMillis(), now))
+            .anyMatch(vote -> !vote.wallShows(own.wall()) || !vote.carries(own.wall()));
+  }
+
   /** Whether two clocks with those errors show one time. */
   public static boolean areAlike(long errorMillis, long otherErrorMillis) {
     return agree(errorMillis, otherErrorMillis);

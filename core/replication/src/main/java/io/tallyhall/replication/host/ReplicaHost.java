@@ -100,7 +100,7 @@ public final class ReplicaHost {
     SnapshotRequests requests = new SnapshotRequests();
     views = new ReplicaViews(replay.damage());
     replicas = new ReplicaRegistry(host, views, requests, replay);
-    memory = new StateMemory(replicas, host.room());
+    memory = new StateMemory(host, replicas, host.room());
     lives = new LoggedLives(host, replicas, replay.lives());
     checkpointer = new Checkpointer(host, log, replicas, memory, lives, snapshotFiles, replay);
     ticksToHearLeaders = replay.lostState() ? HEAR_LEADERS_MILLIS / Raft.TICK_MILLIS : 0;

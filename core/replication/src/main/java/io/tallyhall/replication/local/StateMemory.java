@@ -32,11 +32,15 @@ public final class StateMemory implements StateBudget {
   /** A move that only evens out load leaves the workspaces here room to grow. */
   private static final double MOST_FOR_BALANCE = 0.75;
 
+  /** Longer than a refused caller is told to wait. */
+  private static final long LATELY_MILLIS = 60_000;
+
   private record Heard(Use use, Map<Long, Long> slices, long ownUsedBytes) {}
 
   /** A replica's part in the sums. {@code slice} is the workspace that it lies wholly inside. */
   private record Counted(long bytes, @Nullable Long slice) {}
 
+  private final HostContext host;
   private final ReplicaRegistry replicas;
   private final NodeRoom recordRoom;
   private final Map<LocalReplica, Counted> counted = new HashMap<>();
@@ -45,8 +49,10 @@ public final class StateMemory implements StateBudget {
   private final Map<Long, Long> slicesByWorkspace = new HashMap<>();
   private long budgetBytes = UNBOUNDED;
   private long usedBytes;
+  private @Nullable Long refusedAtNanos;
 
-  public StateMemory(ReplicaRegistry replicas, NodeRoom recordRoom) {
+  public StateMemory(HostContext host, ReplicaRegistry replicas, NodeRoom recordRoom) {
+    this.host = host;
     this.recordRoom = recordRoom;
     this.replicas = replicas;
     workspaces = new WorkspaceRanges(replicas, this);
@@ -59,6 +65,15 @@ public final class StateMemory implements StateBudget {
     }
     LocalReplica replica = replicas.get(group);
     return replica == null || !recordRoom.isStarved(replica);
+  }
+
+  @Override
+  public void noteRefusedWorkspace() {
+    refusedAtNanos = host.nanos();
+  }
+
+  public boolean hasLatelyRefusedAWorkspace() {
+    return refusedAtNanos != null && !host.hasPassed(LATELY_MILLIS, refusedAtNanos);
   }
 
   public void setBudget(long bytes) {
