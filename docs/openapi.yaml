@@ -2110,7 +2110,7 @@ components:
           description: Reported work that does not fit. Room that is freed in this period turns it into `used`.
         refunded:
           $ref: "#/components/schemas/Amount"
-          description: By the refunds made in this period. An invoice is `used + overage - refunded`.
+          description: By the refunds made in this period.
         next_limit: { $ref: "#/components/schemas/Amount" }
         period_start: { $ref: "#/components/schemas/Instant" }
         period_end: { $ref: "#/components/schemas/End" }

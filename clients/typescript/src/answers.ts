@@ -21,7 +21,7 @@ export interface Usage {
   remaining: number;
   /** Work that was reported and did not fit, so `used + overage` is all the work. */
   overage: number;
-  /** By the refunds made in this period. An invoice is `used + overage - refunded`. */
+  /** By the refunds made in this period. */
   refunded: number;
   next_limit?: number;
   period_start: string;

@@ -35,7 +35,6 @@ class Usage:
 
     `overage` is work that was reported and did not fit, so `used + overage` is all the work.
     A sliding limit has `in_window`, and its `used` is 0.
-    An invoice is that, less `refunded`.
     """
 
     name: str

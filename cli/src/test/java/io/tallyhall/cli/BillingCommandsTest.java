@@ -157,7 +157,7 @@ class BillingCommandsTest {
     run("limits set early storage 5 --period lifetime").ok();
     Instant tomorrow = Instant.now().plus(1, ChronoUnit.DAYS);
 
-    assertFails("export --name storage --ended-between 2020-01-01 " + tomorrow, "has not ended");
+    assertFails("export --name storage --ended-between 2020-01-03 " + tomorrow, "has not ended");
   }
 
   @Test
@@ -183,7 +183,7 @@ class BillingCommandsTest {
         .containsExactly("prompt");
     assertThat(run(export + " --set-aside " + rest).err()).contains("exists");
     assertFails(export + " --only " + rest, "slow: jobs is not final yet");
-    assertThat(run("export --ended-between 2020-01-01 2020-02-01 --only " + rest).err())
+    assertThat(run("export --ended-between 2020-01-03 2020-02-03 --only " + rest).err())
         .contains("is the rest of an export with");
     for (String other : List.of(export.replace("jobs", "x"), export.replace("day,", ""))) {
       assertThat(run(other + " --only " + rest).err()).contains("--name jobs --period day,month");
@@ -204,7 +204,7 @@ class BillingCommandsTest {
             anchor ->
                 run("limits set newcomer pages 5 --period day --replace --anchor " + anchor).ok());
     String export = "export --json --name pages ";
-    String invoice = export + "--ended-between 2020-01-01 " + reset.plusSeconds(1);
+    String invoice = export + "--ended-between 2020-01-03 " + reset.plusSeconds(1);
     ProcessCluster.await("the first period is final", () -> run(invoice).code() == 0);
 
     JsonNode rows = run(invoice).json().path("usage");

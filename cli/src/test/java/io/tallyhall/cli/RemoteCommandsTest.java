@@ -144,10 +144,11 @@ class RemoteCommandsTest {
     assertThat(run("usage upgraded --json").json().path("usage")).hasSize(1);
     assertThat(run("usage upgraded --include-deleted").ok()).contains("DELETED");
 
-    CommandResult invoice =
-        run(
-            "export --name calls --require-final --at "
-                + LocalDate.now(ZoneOffset.UTC).minusMonths(2));
+    String export =
+        "export --name calls --require-final --at " + LocalDate.now(ZoneOffset.UTC).minusMonths(2);
+    assertThat(run(export).code()).isEqualTo(1);
+    assertThat(run(export).err()).contains("upgraded: calls is a deleted lifetime limit");
+    CommandResult invoice = run(export + " --skip-deleted-lifetime");
     assertThat(invoice.ok().lines().skip(1)).isEmpty();
     assertThat(invoice.err()).contains("deleted lifetime limits left out: 1");
   }

@@ -75,6 +75,12 @@ public final class ExportCommand extends RemoteCommand {
       description = "Go on although purged workspaces had periods that belong in the export.")
   boolean skipPurged;
 
+  @Option(
+      names = "--skip-deleted-lifetime",
+      description =
+          "Leave out deleted lifetime limits, such as ended trials, which are never final.")
+  boolean skipDeletedLifetime;
+
   private boolean lacksPurged;
   private List<UsageRow> exported = List.of();
 
@@ -156,24 +162,7 @@ public final class ExportCommand extends RemoteCommand {
             periods.stream().map(LimitRow::parsePeriod).collect(Collectors.toSet()));
     requirePassed(api, endedBetween.getLast());
     List<String> workspaces = workspaces(api);
-    UsageReads reads = new UsageReads(api, workspaces, queryOf(window));
-    Map<String, List<UsageRow>> read =
-        Bulk.readEach(
-            workspaces,
-            err(),
-            workspace -> {
-              try {
-                return readWindow(reads, workspace);
-              } catch (Api.Refusal refusal) {
-                if (!refusal.is("invalid")) {
-                  throw refusal;
-                }
-                setAside.add(
-                    workspace,
-                    refusal.getMessage() + "; --name and --period pick the limits to bill");
-                return List.of();
-              }
-            });
+    Map<String, List<UsageRow>> read = readWindows(api, workspaces, window, setAside);
     if (name != null && read.isEmpty() && onlyFile == null) {
       throw new IOException("--name: no workspace has a limit named " + name);
     }
@@ -181,6 +170,30 @@ public final class ExportCommand extends RemoteCommand {
     keepFinal(rows, setAside);
     err().println("rows: " + TextTable.grouped(rows.size()));
     return rows;
+  }
+
+  /** Sets aside the workspaces with a limit that no longer reaches back to the window. */
+  private Map<String, List<UsageRow>> readWindows(
+      Api api, List<String> workspaces, UsageWindow window, SetAside setAside) throws IOException {
+    UsageReads reads = new UsageReads(api, workspaces, queryOf(window));
+    String advice =
+        at == null
+            ? "; --name and --period pick the limits to bill"
+            : "; --name picks the limits to export";
+    return Bulk.readEach(
+        workspaces,
+        err(),
+        workspace -> {
+          try {
+            return readWindow(reads, workspace);
+          } catch (Api.Refusal refusal) {
+            if (!refusal.is("invalid")) {
+              throw refusal;
+            }
+            setAside.add(workspace, refusal.getMessage() + advice);
+            return List.of();
+          }
+        });
   }
 
   /** Until then a limit can still be made whose first period ends in the window. */
@@ -207,6 +220,10 @@ public final class ExportCommand extends RemoteCommand {
 
   private static String whyOpen(UsageRow row) {
     String limit = row.path("name").asText();
+    if (isOfADeletedLifetime(row)) {
+      return limit
+          + " is a deleted lifetime limit, and so never final; bill it from an export without --require-final, and add --skip-deleted-lifetime";
+    }
     return row.path("period_end").isNull()
         ? limit + " is a lifetime limit, and so never final; --name picks the limits to bill"
         : "%s is not final yet: that takes its period's end, at %s, and its last hold's"
@@ -240,15 +257,23 @@ public final class ExportCommand extends RemoteCommand {
         new UsageReads(api, workspaces, "?include_deleted=true" + (at == null ? "" : "&at=" + at));
     Map<String, List<UsageRow>> read =
         Bulk.readEach(workspaces, err(), workspace -> readAt(reads, workspace));
+    if (at != null && at.isBefore(Instant.now())) {
+      // A read at an instant leaves out the limits that no longer reach it, and a window does not.
+      long atMs = at.toEpochMilli();
+      var instant = new UsageWindow(atMs + 1, atMs + 2, Objects.requireNonNullElse(name, ""));
+      readWindows(api, workspaces, instant, setAside);
+      if (setAsideFile == null) {
+        setAside.saveOrFail(err());
+      }
+    }
     if (read.isEmpty() && !workspaces.isEmpty()) {
       throw new IllegalArgumentException(
           "--at is in the future, or older than any limit's kept periods");
     }
     List<UsageRow> rows = rows(read);
     int selected = rows.size();
-    if (requireFinal) {
-      // One ended trial would otherwise fail every export from then on.
-      rows.removeIf(row -> row.path("deleted").asBoolean() && row.path("period_end").isNull());
+    if (skipDeletedLifetime) {
+      rows.removeIf(ExportCommand::isOfADeletedLifetime);
     }
     int neverFinal = selected - rows.size();
     if (name != null
@@ -298,6 +323,10 @@ public final class ExportCommand extends RemoteCommand {
         .flatMap(List::stream)
         .filter(row -> name == null || row.path("name").asText().equals(name))
         .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private static boolean isOfADeletedLifetime(UsageRow row) {
+    return row.path("deleted").asBoolean() && row.path("period_end").isNull();
   }
 
   private static boolean isOpen(UsageRow row) {

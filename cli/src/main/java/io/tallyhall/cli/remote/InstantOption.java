@@ -16,7 +16,14 @@ final class InstantOption implements ITypeConverter<Instant> {
   static final class Boundary implements ITypeConverter<Instant> {
     @Override
     public Instant convert(String text) {
-      return parse(text, LocalTime.MIDNIGHT);
+      Instant instant = parse(text, LocalTime.MIDNIGHT);
+      boolean isADate = !instant.equals(parse(text, LocalTime.NOON));
+      if (isADate && instant.atOffset(ZoneOffset.UTC).getDayOfMonth() == 1) {
+        throw new TypeConversionException(
+            "a month's period ends on the first of the next month, so a window from one first to the next gives the month before. For January, give 2027-01-03 2027-02-03; or if you mean this instant, write it as "
+                + instant);
+      }
+      return instant;
     }
   }
 

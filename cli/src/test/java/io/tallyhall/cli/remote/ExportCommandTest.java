@@ -20,7 +20,7 @@ class ExportCommandTest {
   @ValueSource(
       strings = {
         "--ended-between 2027-01-03 2027-02-03",
-        "--ended-between 2027-02-01 2027-03-01",
+        "--ended-between 2027-02-01T00:00:00Z 2027-03-01T00:00:00Z",
         "--at 2027-01-15T00:00:00Z --require-final"
       })
   void anExportForInvoicesThatLacksItFails(String options) throws IOException {
@@ -31,7 +31,7 @@ class ExportCommandTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "--ended-between 2027-01-01 2027-02-01",
+        "--ended-between 2027-01-01T00:00:00Z 2027-02-01T00:00:00Z",
         "--ended-between 2027-02-03 2027-03-03",
         "--at 2027-02-01T00:00:00Z --require-final"
       })
@@ -58,6 +58,13 @@ class ExportCommandTest {
 
     assertThat(rest).content().contains("gone");
     assertThat(export(window + " --only " + rest)).contains("rows: 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2027-01-01 2027-02-01", "2027-01-03 2027-02-01"})
+  void aWindowThatWouldMissItsMonthByAnInstantIsRefused(String dates) {
+    assertThatThrownBy(() -> export("--ended-between " + dates))
+        .hasMessageContaining("give 2027-01-03 2027-02-03");
   }
 
   private static String export(String options) throws IOException {

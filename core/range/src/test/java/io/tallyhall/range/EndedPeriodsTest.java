@@ -168,6 +168,21 @@ class EndedPeriodsTest {
     assertThat(read(rig, "2026-12-03", "2027-01-18", "").status()).isEqualTo(Status.INVALID);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aWindowWithinOnePeriodTellsWhetherThatIsKept(int ways) {
+    Rig rig = rigWith(PeriodKind.WEEK, "UTC", ways);
+    rig.charge(rig.keyIn(ways - 1), 3);
+    rig.skipTo(ms("2027-10-01"));
+    assertThat(rows(rig, "2027-01-16", "2027-01-17")).isEmpty();
+    rig.skipTo(ms("2027-12-01"));
+    assertThat(read(rig, "2027-01-16", "2027-01-17", "").status()).isEqualTo(Status.INVALID);
+
+    changeToMonthly(rig);
+    assertThat(rows(rig, "2027-01-16", "2027-01-17")).isEmpty();
+    assertThat(rowsAt(rig, "2027-01-16")).extracting(LimitUsage::used).containsExactly(3L);
+  }
+
   @Test
   void aListOfWorkspacesSkipsTheRangesThatCanHoldNoHome() {
     Rig rig = rigWith(PeriodKind.MONTH, "UTC", 4);

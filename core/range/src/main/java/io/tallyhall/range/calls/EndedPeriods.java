@@ -89,13 +89,18 @@ final class EndedPeriods {
         // The zone is unknown here. Opening this period refuses the call as busy.
         periodRefs.add(new PeriodRef(limit.id(), timeMs));
         return;
-      } else if (period.isEndless() || period.endMs() >= window.beforeMs()) {
+      } else if (period.isEndless() || period.startMs() >= window.beforeMs()) {
+        return;
+      } else if (timeMs == firstMs
+          && period.startMs() <= nowMs
+          && !readable.include(account, limit.id(), timeMs, nowMs)) {
+        // Even if it ends later, so that a short window tells whether an instant can be read.
+        refuseAsForgotten(limit);
+        return;
+      } else if (period.endMs() >= window.beforeMs()) {
         return;
       } else if (period.startMs() > nowMs) {
         refuse("a period of " + limit.name() + " that ends in the window has not begun");
-        return;
-      } else if (timeMs == firstMs && !readable.include(account, limit.id(), timeMs, nowMs)) {
-        refuseAsForgotten(limit);
         return;
       }
       periodRefs.add(new PeriodRef(limit.id(), timeMs));
@@ -108,14 +113,17 @@ final class EndedPeriods {
    * so a limit that was deleted long ago does not get in the way of later windows.
    */
   private void addDeleted(Limit limit) {
-    List<Period> stored = storedPeriods(limit);
-    if (stored.size() > KEPT
-        && stored.get(stored.size() - KEPT).startMs() >= window.fromMs()
-        && limit.createdAtMs() < window.beforeMs()) {
+    if (keptFromMs(account, limit) >= window.fromMs() && limit.createdAtMs() < window.beforeMs()) {
       refuseAsForgotten(limit);
       return;
     }
-    addStored(limit, stored);
+    addStored(limit, storedPeriods(limit));
+  }
+
+  /** Every holder has that deleted limit's periods from this instant on. */
+  static long keptFromMs(Account account, Limit deleted) {
+    List<Period> stored = account.periods(deleted.id()).periods();
+    return stored.size() > KEPT ? stored.get(stored.size() - KEPT).startMs() : Long.MIN_VALUE;
   }
 
   private List<Period> storedPeriods(Limit limit) {

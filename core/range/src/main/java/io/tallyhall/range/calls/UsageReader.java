@@ -116,7 +116,12 @@ final class UsageReader extends CensusWaiter {
 
   /** Whether the instant lies in one of the limit's readable periods. */
   private boolean isReadable(Account account, Limit limit, long timeMs) {
-    return atMs == null || readable.include(account, limit.id(), atMs, timeMs);
+    return atMs == null
+        || readable.include(account, limit.id(), atMs, timeMs)
+        || (!limit.live()
+            && atMs <= timeMs
+            && account.hasPeriod(limit.id(), atMs)
+            && EndedPeriods.keptFromMs(account, limit) <= atMs);
   }
 
   private List<Limit> limits(Account account) {
