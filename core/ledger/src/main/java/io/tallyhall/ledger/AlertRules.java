@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -265,15 +266,14 @@ public final class AlertRules {
     if (usesFormat7) {
       home.limitSet().remembered().stream().filter(it -> !it.live()).forEach(limits::add);
     }
+    limits.removeIf(limit -> !limit.hasAlerts());
+    Set<Budget> watched = watches.stream().map(AlertWatch::budget).collect(Collectors.toSet());
     for (Limit limit : limits) {
       for (Allotment pool : home.periods(limit.id()).unpacked()) {
         Period period = pool.period();
-        if (limit.hasAlerts()
-            && period.endMs() > nowMs
-            && home.alerts().watchOf(limit.id(), pool) == null) {
-          watches.add(
-              AlertWatch.of(
-                  new Budget(limit.id(), period.startMs()), period.endMs(), pool.pool().cap()));
+        Budget budget = new Budget(limit.id(), period.startMs());
+        if (period.endMs() > nowMs && !watched.contains(budget)) {
+          watches.add(AlertWatch.of(budget, period.endMs(), pool.pool().cap()));
         }
       }
     }

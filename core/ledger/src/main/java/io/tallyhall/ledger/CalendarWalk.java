@@ -16,6 +16,9 @@ public final class CalendarWalk {
   /** For one command, so that a long outage holds up no turn for more than a few milliseconds. */
   private static final int MOST_PERIODS = 2_048;
 
+  /** Likewise. Each one that is stored visits all the workspace's limits. */
+  private static final int ENOUGH_OPENS = 64;
+
   /** Gives the period of a limit that holds an instant, or null if its zone is unknown. */
   public interface Calendar {
     @Nullable Period find(int limit, long timeMs);
@@ -32,7 +35,12 @@ public final class CalendarWalk {
     this.home = home;
     this.throughMs = throughMs;
     this.calendar = calendar;
-    home.limitSet().live().forEach(this::walk);
+    int periods = 0;
+    for (Limit live : home.limitSet().live()) {
+      if (periods < MOST_PERIODS && opens.size() < ENOUGH_OPENS) {
+        periods += walk(live);
+      }
+    }
   }
 
   /** These go ahead of {@link #advance}. */
@@ -44,8 +52,8 @@ public final class CalendarWalk {
     return new WalletCommand.Advance(home.first(), home.name(), throughMs, runs);
   }
 
-  /** Only the periods that can still be read are stored. */
-  private void walk(Limit live) {
+  /** Only the periods that can still be read are stored. Returns how many it has passed. */
+  private int walk(Limit live) {
     List<Period> gap = firstGap(live);
     int readable = gap.size() == MOST_PERIODS ? 0 : Math.min(gap.size(), Periods.READABLE);
     List<Period> idle = gap.subList(0, gap.size() - readable);
@@ -55,6 +63,7 @@ public final class CalendarWalk {
     gap.subList(idle.size(), gap.size())
         .forEach(
             period -> opens.add(new Command.Open(home.first(), home.name(), live.id(), period)));
+    return gap.size();
   }
 
   private List<Period> firstGap(Limit live) {

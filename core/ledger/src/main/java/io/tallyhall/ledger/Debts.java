@@ -16,8 +16,12 @@ final class Debts {
   private Debts() {}
 
   /** For new overage at any holder. {@code home} must be ready to be changed. */
-  static void add(Account home, int limit, long timeMs, long overage) {
-    raiseTo(home, limit, timeMs, home.peek(limit, timeMs).debt() + overage);
+  static void add(Ledger ledger, Account home, int limit, long timeMs, long overage) {
+    long total = home.peek(limit, timeMs).debt() + overage;
+    if (ledger.usesFormat8() && overage > 0) {
+      home.touch(limit, timeMs).owe(overage);
+    }
+    raiseTo(home, limit, timeMs, total);
   }
 
   static void raiseTo(Account home, int limit, long timeMs, long total) {

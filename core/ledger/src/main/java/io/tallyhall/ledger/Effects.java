@@ -100,6 +100,7 @@ final class Effects {
       noteForAlerts(home, limit, pool);
     }
     if (calledAWallet) {
+      new WalletCalls(ledger, home).finish();
       // It may have changed another period's limit, or turned one final.
       AlertRules.review(ledger, home);
     }
@@ -116,11 +117,11 @@ final class Effects {
       long overage) {
     LimitKind kind = account.kind(limit);
     kind.count(share, use, held, asked, overage);
-    if (!ledger.usesFormat7()) {
-      share.boundWorkAsFormat6();
+    if (!ledger.usesFormat8()) {
+      share.boundOverageAsEarlier(ledger.usesFormat7());
     }
     if (kind.billed(overage) > 0 && ledger.isUpgraded()) {
-      Debts.add(account, limit, timeMs, overage);
+      Debts.add(ledger, account, limit, timeMs, overage);
     }
     if (use == Use.END_HOLD) {
       share.repay();
@@ -152,8 +153,8 @@ final class Effects {
             kind.billed(line.asked()) - (allotment.work() - workBefore),
             claim.talliesOn(account, line.limit()));
       }
-      if (!ledger.usesFormat7()) {
-        allotment.boundWorkAsFormat6();
+      if (!ledger.usesFormat8()) {
+        allotment.boundOverageAsEarlier(ledger.usesFormat7());
       }
       if (claim.talliesOn(account, line.limit())) {
         allotment.tallyClaim(claim.use(), line.held(), line.asked(), -1);

@@ -156,7 +156,10 @@ final class HoldRules {
 
   private Outcome giveBack(HoldTerms hold, HoldState state, long timeMs) {
     Account account = withPeriodsOf(hold);
-    if (turns(account).mustWait(hold, null)) {
+    if (turns(account).mustWait(hold, null)
+        || (ledger.callAllowance().isSpentBy(account)
+            && new WalletCalls(ledger, account)
+                .awaitsTheNextEntry(turns(account).askToEnd(hold, null)))) {
       return Outcome.Plain.UNSETTLED;
     } else if (ClaimCommands.freesGathered(account, hold, null)
         || turns(account).needsAClaim(hold)) {

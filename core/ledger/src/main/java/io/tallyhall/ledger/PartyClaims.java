@@ -7,6 +7,9 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Successors;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
 import java.math.BigInteger;
@@ -19,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** The pending claims, summed by the counter of a subject or member. No image has these sums. */
 public final class PartyClaims implements Undecided {
   private static final BigInteger MAX_AMOUNT = BigInteger.valueOf(Rules.MAX_AMOUNT);
-
-  private record CounterName(Position row, int limit, long periodEndMs) {}
 
   /** Records may have any amounts, so their sum need not fit a long. */
   private record Exact(int claims, BigInteger taking, BigInteger freeing, BigInteger holding) {
@@ -35,7 +36,8 @@ public final class PartyClaims implements Undecided {
     }
   }
 
-  private final Map<CounterName, Exact> sums = new HashMap<>();
+  /** By row. */
+  private final Map<Position, Map<CounterKey, Exact>> sums = new HashMap<>();
 
   /** By row. A refund may yet count in any of its periods that had not ended by then. */
   private final Map<Position, List<Long>> refundTimesMs = new HashMap<>();
@@ -56,7 +58,7 @@ public final class PartyClaims implements Undecided {
 
   @Override
   public Sums of(Position row, int limit, long periodEndMs) {
-    Exact sum = sums.isEmpty() ? null : sums.get(new CounterName(row, limit, periodEndMs));
+    Exact sum = sums.isEmpty() ? null : ofRow(row).get(new CounterKey(limit, periodEndMs));
     return sum == null
         ? Sums.NONE
         : new Sums(
@@ -64,6 +66,23 @@ public final class PartyClaims implements Undecided {
             sum.taking.min(MAX_AMOUNT).longValue(),
             sum.freeing.min(MAX_AMOUNT).longValue(),
             sum.holding.min(MAX_AMOUNT).longValue());
+  }
+
+  /** It goes by the few that have claims, since thousands of counters may go on in one. */
+  @Override
+  public Undecided across(LimitSet limitSet) {
+    Successors successors = limitSet.successors();
+    return successors.isEmpty()
+        ? this
+        : (row, limit, periodEndMs) ->
+            ofRow(row).keySet().stream()
+                .filter(key -> successors.leadsTo(key, new CounterKey(limit, periodEndMs)))
+                .map(key -> of(row, key.limit(), key.periodEndMs()))
+                .reduce(new Sums(hasRefundBefore(row, periodEndMs) ? 1 : 0, 0, 0, 0), Sums::plus);
+  }
+
+  private Map<CounterKey, Exact> ofRow(Position row) {
+    return sums.getOrDefault(row, Map.of());
   }
 
   void add(Account account, PendingClaim pending) {
@@ -88,14 +107,18 @@ public final class PartyClaims implements Undecided {
         }
         long need =
             LimitKind.ofOneCounter(spec).need(pending.claim().use(), line.held(), line.asked());
-        sums.merge(
-            new CounterName(row, line.limit(), line.period().endMs()),
+        Map<CounterKey, Exact> ofRow = sums.computeIfAbsent(row, _ -> new HashMap<>());
+        ofRow.merge(
+            new CounterKey(line.limit(), line.period().endMs()),
             new Exact(
                 sign,
                 BigInteger.valueOf(sign * Math.max(need, 0)),
                 BigInteger.valueOf(sign * Math.max(-need, 0)),
                 BigInteger.valueOf(pending.claim().use().holds() ? sign * line.asked() : 0)),
             Exact::plus);
+        if (ofRow.isEmpty()) {
+          sums.remove(row);
+        }
       }
     }
   }

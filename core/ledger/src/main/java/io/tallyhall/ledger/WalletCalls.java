@@ -4,21 +4,37 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.budget.WalletKeeper;
 import io.tallyhall.ledger.budget.WalletRoute;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Needs;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Brings the calls on keys to home's wallets. The account must be ready to be changed. */
 record WalletCalls(Ledger ledger, Account account) {
+  /** Whether the call needs a wallet, and the workspace has called those enough for one entry. */
+  boolean awaitsTheNextEntry(Needs call) {
+    return ledger.callAllowance().isSpentBy(account)
+        && IntStream.range(0, call.lineCount())
+            .anyMatch(line -> call.route(account, line, ledger.timeMs()) == WalletRoute.BY_WALLET);
+  }
+
   /** Before a call is judged. False if it must wait; any count that it needs has been asked for. */
   boolean prepare(Needs call) {
+    if (awaitsTheNextEntry(call)) {
+      return false;
+    }
     boolean isReady = true;
     for (int line = 0; line < call.lineCount(); line++) {
       WalletRoute route = call.route(account, line, ledger.timeMs());
       if (route == WalletRoute.BY_WALLET || route == WalletRoute.AFTER_A_COUNT) {
         requireNonNull(keeperOf(call.limit(line))).countOpenSpan();
+      }
+      if (route == WalletRoute.BY_WALLET && call.use() == Use.GROW) {
+        // The wallet works out its room, even if that then refuses it.
+        charge();
       }
       isReady &= !route.waits();
     }
@@ -26,7 +42,8 @@ record WalletCalls(Ledger ledger, Account account) {
   }
 
   /**
-   * Counts one line of a granted call, and returns whether the wallet was called.
+   * Counts one line of a granted call, and returns whether the wallet was called. If any was,
+   * {@link #finish} must follow the last line.
    *
    * @param inBudget enters it in this holder's allotment
    */
@@ -36,7 +53,6 @@ record WalletCalls(Ledger ledger, Account account) {
     WalletRoute route = call.route(account, line, ledger.timeMs());
     if (keeper != null && route == WalletRoute.BY_WALLET) {
       keeper.count(limit, call.timeMs(), call.need(account, line) - overage, inBudget);
-      ledger.accounts().measure(account);
     } else {
       inBudget.run();
     }
@@ -53,7 +69,8 @@ record WalletCalls(Ledger ledger, Account account) {
     WalletKeeper keeper = keeperOf(line.limit());
     return !account.wallets().hasLeft(line.limit(), line.period())
         && !account.wallets().isBehind(line.limit(), pool, timeMs)
-        && (keeper == null || keeper.countOpenSpan());
+        && (keeper == null
+            || (!ledger.callAllowance().isSpentBy(account) && keeper.countOpenSpan()));
   }
 
   /** False if no wallet has that period. */
@@ -63,8 +80,17 @@ record WalletCalls(Ledger ledger, Account account) {
       return false;
     }
     keeper.refund(limit, billedAtMs, amount);
-    ledger.accounts().measure(account);
+    finish();
     return true;
+  }
+
+  void finish() {
+    ledger.accounts().measure(account);
+    charge();
+  }
+
+  private void charge() {
+    ledger.callAllowance().charge(account, account.wallets().weight());
   }
 
   private @Nullable WalletKeeper keeperOf(int limit) {

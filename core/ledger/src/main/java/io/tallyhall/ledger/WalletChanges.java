@@ -34,7 +34,8 @@ record WalletChanges(Ledger ledger, Account home) {
           counted
               .rounds()
               .forEach(it -> opener().noteCount(it.budget(), it.round(), counted.latestMs()));
-      case WalletCommand.Fold fold -> keepers().forEach(keeper -> keeper.fold(fold.oldestKeyMs()));
+      case WalletCommand.Fold fold ->
+          keepers().forEach(keeper -> keeper.fold(fold.oldestKeyMs(), ledger.usesFormat8()));
     }
     return Outcome.Plain.DONE;
   }
@@ -62,7 +63,12 @@ record WalletChanges(Ledger ledger, Account home) {
       return false;
     }
     return !ledger.usesFormat7()
-        || opener().prepare(name, needing, home.isShared() ? 0 : throughMs(ledger.timeMs()));
+        || opener()
+            .prepare(
+                name,
+                needing,
+                home.isShared() ? 0 : throughMs(ledger.timeMs()),
+                ledger.changeAllowance());
   }
 
   private boolean overtakesAHold() {
@@ -84,7 +90,7 @@ record WalletChanges(Ledger ledger, Account home) {
     long countedThroughMs = Math.min(ledger.timeMs(), home.changeDueAtMs());
     for (WalletKeeper keeper : keepers()) {
       WalletEvents events = new WalletEvents(keeper, command.idleRuns());
-      moved |= events.advance(throughMs);
+      moved |= events.advance(throughMs, ledger.changeAllowance());
       events.askForCounts(countedThroughMs);
     }
     return moved;

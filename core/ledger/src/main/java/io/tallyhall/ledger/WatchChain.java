@@ -1,5 +1,7 @@
 package io.tallyhall.ledger;
 
+import static java.util.stream.Collectors.toCollection;
+
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.budget.Budget;
@@ -29,6 +31,8 @@ public final class WatchChain {
     known.stream()
         .filter(it -> it.lookAtMs() <= nowMs && endOf(home, it) <= nowMs)
         .forEach(ended::add);
+    Set<Budget> watched =
+        known.stream().map(AlertWatch::budget).collect(toCollection(HashSet::new));
     Set<Integer> limitsWithAGap = new HashSet<>();
     while (!ended.isEmpty()) {
       AlertWatch watch = ended.remove();
@@ -42,7 +46,7 @@ public final class WatchChain {
       Period next = goesOn(watch, limit) ? nextPeriod(home, watch, nowMs) : null;
       if (next != null && next.endMs() <= nowMs) {
         Budget budget = new Budget(limit.id(), next.startMs());
-        if (watches.stream().noneMatch(it -> it.budget().equals(budget))) {
+        if (watched.add(budget)) {
           AlertWatch missed =
               AlertWatch.of(budget, next.endMs(), home.peek(budget).pool().cap())
                   .keeping(watch.percentagesOf(limit));

@@ -48,8 +48,24 @@ class ExtremeAmountsTest {
     grant("second", 50);
     rig.merge();
     grant("third", 50);
-    assertThat(rig.usage().used()).isEqualTo(1_200);
+    assertRow(1_200, 0, MAX_AMOUNT);
     assertThat(rig.ask(Request.ReadUsage.lookingAhead(SHOP))).isInstanceOf(Answer.Outlook.class);
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+  void workAfterARefundedHugeRecordIsBilledInFull(int ways, boolean hasAWallet) {
+    put(HARD, 1_000, ways);
+    if (hasAWallet) {
+      grant("first", 100);
+    }
+    String mistake = rig.keyIn(ways - 1);
+    rig.ask(Decide.record(SHOP, mistake, tokens(MAX_AMOUNT)));
+    PlansTest.decided(rig, Decide.refund(SHOP, mistake, tokens(MAX_AMOUNT)));
+    rig.ask(Decide.record(SHOP, rig.keyIn(ways - 1), tokens(5_000)));
+    LimitUsage row = rig.usage();
+    assertThat(row.used() + row.overage() - row.refunded()).isEqualTo(5_000);
     rig.assertSound();
   }
 

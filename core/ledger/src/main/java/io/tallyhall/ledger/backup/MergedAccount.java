@@ -30,7 +30,7 @@ final class MergedAccount {
   final List<Call> holds = new ArrayList<>();
 
   private final WholeAccount whole;
-
+  private final long startMs;
   private final ObjLongConsumer<Call> fitted;
 
   /**
@@ -41,6 +41,7 @@ final class MergedAccount {
       String workspace, MergedBudgets budgets, List<Call> earlier, ObjLongConsumer<Call> fitted) {
 
     this.fitted = fitted;
+    startMs = budgets.startMs();
     whole = new WholeAccount(workspace, budgets.limitsAtTheStart(), budgets.homes().withCredit());
     whole.keep(budgets.lags());
     Map<MergedBudget, List<Call>> byBudget =
@@ -140,7 +141,8 @@ final class MergedAccount {
             .map(Call::work)
             .filter(work -> work.hasUnknownSize() || work.size() <= span.held())
             .sorted(
-                Comparator.comparing((Work it) -> it.kind() != Work.Kind.OPEN_HOLD)
+                Comparator.comparingLong(this::msSinceItExpired)
+                    .thenComparing(it -> it.kind() != Work.Kind.OPEN_HOLD)
                     .thenComparing(it -> !it.isImagedHold())
                     .thenComparingLong(it -> -it.timeMs()))
             .toList();
@@ -184,7 +186,7 @@ final class MergedAccount {
       unclaimed -= more;
       fitted.accept(call, budget.isSoft() ? call.amount() : call.fitted() + more);
     }
-    return counted.used() + budget.unpaidSum(counted.overage(), sumOf(done, Call::amount));
+    return counted.used() + MergedBudget.unpaidSum(counted.overage(), sumOf(done, Call::amount));
   }
 
   /**
@@ -194,7 +196,8 @@ final class MergedAccount {
   private List<Call> hold(List<Call> wanted, long room) {
     List<Call> open = new ArrayList<>(wanted);
     open.sort(
-        Comparator.comparing((Call it) -> it.work().kind() != Work.Kind.OPEN_HOLD)
+        Comparator.comparingLong((Call it) -> msSinceItExpired(it.work()))
+            .thenComparing(it -> it.work().kind() != Work.Kind.OPEN_HOLD)
             .thenComparing(it -> it.amount() == 0));
     long left = room;
     long promised = sumOf(open, Call::leastSize);
@@ -208,6 +211,11 @@ final class MergedAccount {
     }
     holds.addAll(open);
     return open;
+  }
+
+  /** Home's image may have the end of a hold that expired after its holder's. 0 for any other. */
+  private long msSinceItExpired(Work work) {
+    return work.kind() == Work.Kind.OPEN_HOLD ? Math.max(0, startMs - work.endsByMs()) : 0;
   }
 
   private static long sumOf(List<Call> calls, ToLongFunction<Call> part) {

@@ -172,7 +172,7 @@ final class MergedBudget {
     List<Share> later =
         shares.stream().filter(it -> it.imageMs > startMs && period.endMs() > startMs).toList();
     long laterUsed = later.stream().mapToLong(Share::used).sum();
-    long laterOverage = later.stream().mapToLong(Share::overage).reduce(0, this::unpaidSum);
+    long laterOverage = later.stream().mapToLong(Share::overage).reduce(0, MergedBudget::unpaidSum);
     long undated = laterUsed + laterOverage;
     unbilled.sort(Comparator.comparingLong(Work::timeMs));
     used -= laterUsed;
@@ -267,9 +267,8 @@ final class MergedBudget {
         : Math.max(endedItsHold ? covered : 0, line.leastFitted(meter, amount));
   }
 
-  /** A soft limit's holders count even the work that fits as overage. */
-  long unpaidSum(long one, long other) {
-    return Math.min(isSoft() ? BudgetCounters.MOST_SOFT_WORK : Rules.MAX_AMOUNT, one + other);
+  static long unpaidSum(long one, long other) {
+    return Math.min(BudgetCounters.MOST_OVERAGE, one + other);
   }
 
   static long sum(long one, long other) {

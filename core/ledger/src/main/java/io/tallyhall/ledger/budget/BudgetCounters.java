@@ -9,8 +9,7 @@ import io.tallyhall.api.bytes.ByteWriter;
  * these running totals, so {@code held} and {@code openHolds} mean something only when summed over
  * the whole workspace.
  *
- * @param overage work that was reported and did not fit; one holder's stops at {@link
- *     Rules#MAX_AMOUNT} on a hard limit
+ * @param overage work that was reported and did not fit, whether or not it has been repaid since
  */
 public record BudgetCounters(
     long free,
@@ -22,8 +21,8 @@ public record BudgetCounters(
     Denials denials) {
   public static final BudgetCounters ZERO = new BudgetCounters(0, 0, 0, 0, 0);
 
-  /** A soft limit counts all its work as overage, so this covers the largest of both. */
-  public static final long MOST_SOFT_WORK = 2 * Rules.MAX_AMOUNT;
+  /** Up to the greatest amount of it may have been repaid, and as much may still be read. */
+  public static final long MOST_OVERAGE = 2 * Rules.MAX_AMOUNT;
 
   /** Set in a stored overage if refunds follow, so that all other counters keep their bytes. */
   private static final long REFUNDS_FOLLOW = 1L << 62;
@@ -45,9 +44,15 @@ public record BudgetCounters(
         used + other.used,
         held + other.held,
         openHolds + other.openHolds,
-        Math.min(overage + other.overage, MOST_SOFT_WORK),
+        Math.min(overage + other.overage, MOST_OVERAGE),
         refunded.plus(other.refunded),
         denials.plus(other.denials));
+  }
+
+  BudgetCounters withOverageUpTo(long most) {
+    return overage <= most
+        ? this
+        : new BudgetCounters(free, used, held, openHolds, most, refunded, denials);
   }
 
   public void write(ByteWriter out) {

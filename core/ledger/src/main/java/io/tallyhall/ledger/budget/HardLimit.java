@@ -49,9 +49,9 @@ class HardLimit implements LimitKind {
    */
   @Override
   public Standing read(long cap, BudgetCounters sum, long repaid) {
-    long overage = Math.min(sum.overage(), Rules.MAX_AMOUNT);
-    long covered = Math.min(repaid, overage);
+    long covered = Math.min(repaid, sum.overage());
     long used = sum.used() + covered;
-    return new Standing(cap, used, Math.min(sum.held(), cap - used), overage - covered);
+    long overage = Math.min(sum.overage() - covered, Rules.MAX_AMOUNT);
+    return new Standing(cap, used, Math.min(sum.held(), cap - used), overage);
   }
 }

@@ -31,7 +31,10 @@ public final class UsageRows {
     LimitKind kind = home.kind(budget.limit());
     long cap = pool.pool().cap();
     Standing read =
-        kind.read(cap - (kind.isSoft() ? pool.peekTally().keptForHolds : 0), sum, pool.repaid());
+        kind.read(
+            cap - (kind.isSoft() ? pool.peekTally().keptForHolds : 0),
+            sum.withOverageUpTo(pool.mostOverage()),
+            pool.repaid());
     return new Standing(cap, read.used(), read.held(), read.overage());
   }
 

@@ -2,6 +2,7 @@ package io.tallyhall.ledger.budget;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.CreditPools.Place;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
@@ -97,8 +98,11 @@ record WalletConversion(Account home, long nowMs) {
         home.kind(place.limit().id()).isSoft()
             ? 0
             : pool.usedAndHeld() - usage.held() - pool.repaid();
-    return new BudgetCounters(
-        0, used, usage.held(), usage.holds(), Math.max(pool.repaid(), usage.work() - used));
+    long overage = Math.max(pool.repaid(), usage.work() - used);
+    // What home is told of the work may stop below such a debt.
+    overage = pool.debt() > Rules.MAX_AMOUNT ? pool.debt() : overage;
+    return new BudgetCounters(0, used, usage.held(), usage.holds(), overage)
+        .withOverageUpTo(pool.mostOverage());
   }
 
   private boolean isFinal(Place place) {
@@ -135,10 +139,12 @@ record WalletConversion(Account home, long nowMs) {
         place.limit().live() && periodOf(place).contains(nowMs)
             ? place.limit().spec().extras().rollover()
             : place.credits().rollover().upTo();
+    boolean soft = home.kind(limit).isSoft();
     Opening.OpeningTab tab =
         opening.add(
-            new Terms(limit, periodOf(place), pool.size(), home.kind(limit).isSoft(), rollover),
-            new Usage(standing.work(), sum.held(), sum.openHolds()),
+            new Terms(limit, periodOf(place), pool.size(), soft, rollover),
+            new Usage(
+                soft ? standing.work() : sum.used() + sum.overage(), sum.held(), sum.openHolds()),
             refunded,
             pool.granted() > 0 || endedCredit(pool, refunded) > 0);
     Payers work = payers(place, standing.used(), refunded);

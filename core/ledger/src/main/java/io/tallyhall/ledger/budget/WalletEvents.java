@@ -24,14 +24,18 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
   }
 
   /**
-   * Goes as far as the counts and the stored periods allow, and returns whether it did anything.
+   * Goes as far as the counts, the stored periods and the allowance let it, and returns whether it
+   * did anything.
    *
    * @param throughMs no hold that ends by then may still be open
    */
-  public boolean advance(long throughMs) {
+  public boolean advance(long throughMs, Allowance allowance) {
     boolean moved = false;
-    while (keeper.purse.isOpen() && step(throughMs)) {
+    while (keeper.purse.isOpen()
+        && !allowance.isSpentBy(keeper.home)
+        && step(throughMs, allowance.isInForce())) {
       moved = true;
+      allowance.charge(keeper.home, keeper.weight());
     }
     Limit live = keeper.heir();
     if (moved && live != null) {
@@ -40,10 +44,12 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
     return moved;
   }
 
-  private boolean step(long throughMs) {
+  /** Before cluster format 8, each replaced period's end is a step, and begins a version. */
+  private boolean step(long throughMs, boolean joinsEnds) {
     Purse purse = keeper.purse;
     Limit live = keeper.heir();
     long dueMs = purse.wallet.dueAtMs();
+    long quietThroughMs = Math.min(throughMs, purse.wallet.outlook().sourcesEndAtMs() - 1);
     if (live != null && purse.wallet.outlook().current() == null) {
       long startMs = nextStartMs(live);
       if (startMs > throughMs) {
@@ -51,12 +57,17 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
       } else if (startMs < dueMs) {
         return enter(live, startMs);
       }
+      quietThroughMs = Math.min(quietThroughMs, startMs);
     }
     if (dueMs > throughMs || !keeper.countOpenSpan()) {
       return false;
     }
-    purse.reachedMs = Math.max(purse.reachedMs, dueMs);
-    purse.wallet.applyNextDue(purse.nextSpan());
+    if (joinsEnds && dueMs <= quietThroughMs) {
+      purse.reachedMs = Math.max(purse.reachedMs, purse.wallet.endReplacedPeriods(quietThroughMs));
+    } else {
+      purse.reachedMs = Math.max(purse.reachedMs, dueMs);
+      purse.wallet.applyNextDue(purse.nextSpan());
+    }
     purse.mayRest |= purse.wallet.outlook().current() == null;
     keeper.publish();
     return true;

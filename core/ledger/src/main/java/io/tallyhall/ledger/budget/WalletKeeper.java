@@ -3,6 +3,7 @@ package io.tallyhall.ledger.budget;
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.WalletMark;
 import io.tallyhall.ledger.wallet.Grant;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * the budgets their caps and the holders their {@link WalletMark}.
  */
 public final class WalletKeeper {
+  private static final int MARKS_IN_A_VISIT = 64;
+
   final Account home;
   final Purse purse;
   private final Wallet wallet;
@@ -146,7 +149,10 @@ public final class WalletKeeper {
   }
 
   /** Sums up the spans of keys from before that instant. */
-  public void fold(long oldestKeyMs) {
+  public void fold(long oldestKeyMs, boolean forgetsOldCredits) {
+    if (forgetsOldCredits) {
+      wallet.forgetOldCredits(oldestKeyMs);
+    }
     Limit live = heir();
     List<Period> stored = live == null ? List.of() : home.periods(live.id()).periods();
     wallet.fold(oldestKeyMs, stored.isEmpty() ? 0 : stored.getFirst().startMs());
@@ -225,6 +231,14 @@ public final class WalletKeeper {
     return new Terms(limit.id(), period, size, soft, limit.spec().extras().rollover());
   }
 
+  /** About how many things one event visits. It also copies all marks, which is far quicker. */
+  long weight() {
+    LimitSet limits = home.limitSet();
+    return wallet.outlook().weight()
+        + limits.idsWithCreditOf(limits.limit(purse.limit)).length
+        + limits.wallets().size() / MARKS_IN_A_VISIT;
+  }
+
   /** Packs the periods that it is done with. */
   void tidy(Limit limit) {
     home.tidy(limit.id(), entryMs);
@@ -254,10 +268,11 @@ public final class WalletKeeper {
   private void countChange(CounterKey period, long keyMs) {
     Allotment pool = poolOf(period);
     Usage change = pool.talliedUsage().minus(pool.tally().counted);
-    long work = home.kind(period.limit()).isSoft() ? change.work() : uncountedWork(period);
-    change =
-        new Usage(
-            Math.clamp(work, 0, BudgetCounters.MOST_SOFT_WORK), change.held(), change.holds());
+    long work =
+        home.kind(period.limit()).isSoft()
+            ? Math.min(change.work(), BudgetCounters.MOST_OVERAGE)
+            : uncountedWork(period);
+    change = new Usage(Math.max(0, work), change.held(), change.holds());
     pool.tally().counted = pool.talliedUsage();
     if (!change.equals(Usage.NONE)) {
       wallet.count(period, keyMs, change, purse.nextSpan());
@@ -290,7 +305,7 @@ public final class WalletKeeper {
   private void conform(Statement statement, long size) {
     Reading reading = statement.reading();
     Allotment pool = poolOf(statement.period());
-    pool.conform(size, reading.limit(), statement.refunded(), reading.overage());
+    pool.conform(size, reading.limit(), statement.refunded(), statement.debt());
     Tally tally = pool.tally();
     tally.keptForHolds = statement.keptForHolds();
     tally.aboveItsSize = statement.aboveItsSize();

@@ -71,7 +71,8 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
    * @param needing those of its limits whose wallet must be open for the change
    * @param holdsEndedThroughMs events up to then may apply first
    */
-  public boolean prepare(String name, Predicate<Limit> needing, long holdsEndedThroughMs) {
+  public boolean prepare(
+      String name, Predicate<Limit> needing, long holdsEndedThroughMs, Allowance allowance) {
     List<Limit> withGrants =
         home.credits().withGrants(name).stream().map(CreditPools.Place::limit).toList();
     boolean isReady = true;
@@ -86,8 +87,9 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
     for (Purse purse : home.wallets().pursesOf(name)) {
       if (purse.isOpen()) {
         var keeper = new WalletKeeper(home, purse, entryMs);
-        if (new WalletEvents(keeper, List.of()).advance(holdsEndedThroughMs) && !purse.isOpen()) {
-          return prepare(name, needing, holdsEndedThroughMs);
+        if (new WalletEvents(keeper, List.of()).advance(holdsEndedThroughMs, allowance)
+            && !purse.isOpen()) {
+          return prepare(name, needing, holdsEndedThroughMs, allowance);
         }
         isReady &= prepare(keeper);
       }

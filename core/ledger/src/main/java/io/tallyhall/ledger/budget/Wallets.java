@@ -10,6 +10,7 @@ import io.tallyhall.ledger.limits.WalletMark;
 import io.tallyhall.ledger.wallet.Balance;
 import io.tallyhall.ledger.wallet.Wallet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * meter get one with their first grant, rollover or successor. It sets the caps of their budgets.
  */
 public record Wallets(Account account) {
+  private static final long LIMIT_WEIGHT = 8;
+
   /** For reading only. Those that rest are among them. */
   public List<Wallet> of(String name) {
     return pursesOf(name).stream().map(purse -> purse.wallet).toList();
@@ -63,6 +66,16 @@ public record Wallets(Account account) {
       }
     }
     return soonestMs;
+  }
+
+  /** About how many things one call or change visits, since it measures the whole account. */
+  public long weight() {
+    long weight =
+        LIMIT_WEIGHT * (account.limitSet().limits().size() + account.alerts().watches().size());
+    for (Purse purse : account.purses.all) {
+      weight += purse.wallet.outlook().weight();
+    }
+    return weight;
   }
 
   /** Whether one is waiting to be opened. */
@@ -211,7 +224,16 @@ public record Wallets(Account account) {
     if (account.purses.isEmpty()) {
       return null;
     }
-    for (int id : account.limitSet().idsWithCreditOf(limit)) {
+    int[] ids = account.limitSet().idsWithCreditOf(limit);
+    if (account.purses.all.size() < ids.length) {
+      for (Purse purse : account.purses.all) {
+        if (Arrays.binarySearch(ids, purse.limit) >= 0) {
+          return purse;
+        }
+      }
+      return null;
+    }
+    for (int id : ids) {
       Purse purse = account.purses.namedBy(id);
       if (purse != null) {
         return purse;

@@ -75,7 +75,7 @@ public final class WholeAccount {
                 counters.openHolds(),
                 counters.overage() + repaid,
                 counters.refunded()));
-    own.raiseDebtTo(own.counters().overage());
+    oweOwnOverage(own, soft);
     own.setPool(pool);
     account.periods(limit).keep(own);
     if (walletOf(limit, period) != null) {
@@ -91,7 +91,7 @@ public final class WholeAccount {
           var keeper = new WalletKeeper(account, purse, nowMs);
           for (Statement statement : purse.wallet.statements()) {
             if (!account.kind(statement.period().limit()).isSoft()) {
-              keeper.poolOf(statement.period()).takeWork(statement.reading());
+              keeper.poolOf(statement.period()).takeWork(statement);
             }
           }
           keeper.publish();
@@ -106,12 +106,20 @@ public final class WholeAccount {
     keeper.countOpenSpan();
     Allotment pool = home.touch(limit, timeMs);
     pool.addOverage(amount);
-    pool.raiseDebtTo(pool.counters().overage());
+    oweOwnOverage(pool, home.kind(limit).isSoft());
     var restatement = new Restatement(keeper.purse.wallet);
     restatement.addWork(Wallets.keyOf(limit, pool), pool.work() - pool.tally().counted.work());
     pool.tally().counted = pool.talliedUsage();
     restatement.finish();
     keeper.publish();
+  }
+
+  private static void oweOwnOverage(Allotment pool, boolean soft) {
+    if (soft) {
+      pool.raiseDebtTo(pool.counters().overage());
+    } else {
+      pool.owe(Math.max(0, pool.counters().overage() - pool.debt()));
+    }
   }
 
   /** Whether that period's wallet has left it, and keeps it only for its holds and debts. */

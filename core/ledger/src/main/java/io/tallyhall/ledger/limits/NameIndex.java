@@ -52,10 +52,7 @@ final class NameIndex {
 
   private int[] matching(List<Limit> limits, ToIntFunction<Limit> comparison) {
     int from = firstNotBelow(limits, comparison);
-    int to = from;
-    while (to < ids.length && comparison.applyAsInt(limits.get(ids[to])) == 0) {
-      to++;
-    }
+    int to = firstNotBelow(limits, limit -> comparison.applyAsInt(limit) > 0 ? 0 : -1);
     return Arrays.copyOfRange(ids, from, to);
   }
 

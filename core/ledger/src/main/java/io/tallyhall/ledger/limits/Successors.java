@@ -71,6 +71,15 @@ public final class Successors {
     return false;
   }
 
+  /** Whether the one counter is the other, or goes on in it. */
+  public boolean leadsTo(CounterKey key, CounterKey other) {
+    CounterKey at = key;
+    while (at != null && !at.equals(other)) {
+      at = after(at);
+    }
+    return at != null;
+  }
+
   /** That counter, and all that go on in it. */
   public List<CounterKey> endingIn(CounterKey key) {
     List<CounterKey> all = new ArrayList<>(List.of(key));

@@ -2,7 +2,6 @@ package io.tallyhall.ledger.subjects;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
-import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.LimitSet;
 
 /** What pending claims will do to subjects' counters, if home grants them. */
@@ -15,7 +14,7 @@ public interface Undecided {
   record Sums(int claims, long taking, long freeing, long holding) {
     public static final Sums NONE = new Sums(0, 0, 0, 0);
 
-    Sums plus(Sums other) {
+    public Sums plus(Sums other) {
       return new Sums(
           claims + other.claims,
           Math.min(taking + other.taking, Rules.MAX_AMOUNT),
@@ -34,11 +33,6 @@ public interface Undecided {
 
   /** Adds to each counter the claims on those that go on in it. */
   default Undecided across(LimitSet limitSet) {
-    return limitSet.successors().isEmpty()
-        ? this
-        : (row, limit, periodEndMs) ->
-            limitSet.successors().endingIn(new CounterKey(limit, periodEndMs)).stream()
-                .map(key -> of(row, key.limit(), key.periodEndMs()))
-                .reduce(new Sums(hasRefundBefore(row, periodEndMs) ? 1 : 0, 0, 0, 0), Sums::plus);
+    return this;
   }
 }

@@ -1,6 +1,5 @@
 package io.tallyhall.ledger.wallet;
 
-import io.tallyhall.api.Rules;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.stream.Stream;
@@ -42,8 +41,7 @@ record Counting(Books books, long nextSpan) {
       books.takeNumber(nextSpan);
       tab.awaitedBelow = nextSpan;
     }
-    // Overage stops at the greatest amount.
-    span.add(Usage.ofWork(-Math.max(0, tab.debt() - Rules.MAX_AMOUNT)));
+    span.add(Usage.ofWork(-tab.excessDebt()));
   }
 
   private void pledge(Span span, long amount) {

@@ -27,7 +27,8 @@ record Folding(Books books) {
    */
   void forgetOldCredits(long oldestKeysSpan) {
     for (Tab tab : books.tabs) {
-      if (tab.key.periodEndMs() == Answer.NEVER && isFolded(tab, oldestKeysSpan)) {
+      if (tab.key.periodEndMs() == Answer.NEVER && beginsWithAnOldSpan(tab, oldestKeysSpan)) {
+        fold(tab, oldestKeysSpan);
         NavigableSet<Source> payers = tab.spans.getFirst().parts.sources();
         payers.stream()
             .filter(it -> it.isCredit() && it.kind != Source.Kind.ROLLOVER && it.left == 0)
@@ -39,7 +40,7 @@ record Folding(Books books) {
     }
   }
 
-  private static boolean isFolded(Tab tab, long oldestKeysSpan) {
+  private static boolean beginsWithAnOldSpan(Tab tab, long oldestKeysSpan) {
     return tab.spans.size() > 1
         && tab.spans.getFirst().holds() == 0
         && endsBy(tab.spans, 0, oldestKeysSpan);

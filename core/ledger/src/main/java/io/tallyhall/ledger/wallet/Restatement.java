@@ -66,7 +66,8 @@ public final class Restatement {
     for (Held hold : holds) {
       tab.spansOf(hold.keysSpan).getFirst().add(Usage.ofHold(hold.amount));
     }
-    tab.refunded = Math.min(work, refunded);
+    // Refunds raise a limit only as far as the greatest amount.
+    tab.refunded = Math.min(Math.min(work, refunded), Rules.MAX_AMOUNT - tab.totals.paid);
     addWork(period, work - tab.refunded - tab.totals.work);
     if (tab.isCurrent() && !tab.soft) {
       Span open = tab.spans.getLast();
@@ -109,9 +110,8 @@ public final class Restatement {
     }
     new Settlement(books).run();
     for (Tab tab : books.tabs) {
-      // Overage stops at the greatest amount.
       for (Span span : tab.spans.reversed()) {
-        span.add(Usage.ofWork(-Math.clamp(tab.debt() - Rules.MAX_AMOUNT, 0, span.debt())));
+        span.add(Usage.ofWork(-Math.min(tab.excessDebt(), span.debt())));
       }
     }
   }

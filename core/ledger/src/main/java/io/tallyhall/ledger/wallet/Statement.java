@@ -5,10 +5,16 @@ import io.tallyhall.ledger.limits.CounterKey;
 /**
  * All that one period's budget takes from its wallet.
  *
+ * @param debt its overage, with any that passes the greatest amount
  * @param refunded the room that refunds have added to its limit
  * @param keptForHolds the part of its limit that ended grants have pledged, which only their holds
  *     may use
  * @param aboveItsSize by how much its usage keeps its limit above a cut
  */
 public record Statement(
-    CounterKey period, Reading reading, long refunded, long keptForHolds, long aboveItsSize) {}
+    CounterKey period,
+    Reading reading,
+    long debt,
+    long refunded,
+    long keptForHolds,
+    long aboveItsSize) {}

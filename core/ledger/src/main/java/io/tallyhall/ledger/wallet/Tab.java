@@ -109,6 +109,11 @@ final class Tab {
     return totals.work - totals.used;
   }
 
+  /** What its debt has beyond its bound, which for a hard limit is that of its budget's. */
+  long excessDebt() {
+    return Math.max(0, debt() - (soft ? 1 : 2) * Rules.MAX_AMOUNT);
+  }
+
   long holds() {
     return totals.holds;
   }

@@ -219,7 +219,8 @@ public final class Wallet {
         kept += span.parts.last(span.paid() - span.used()).only(it -> !it.isLive()).sum();
       }
     }
-    return new Statement(tab.key, reading(tab), tab.refunded, kept, Math.max(0, -tab.size.left));
+    return new Statement(
+        tab.key, reading(tab), tab.debt(), tab.refunded, kept, Math.max(0, -tab.size.left));
   }
 
   private Reading reading(Tab tab) {
@@ -231,7 +232,7 @@ public final class Wallet {
         tab.taken() + room,
         tab.refunded + tab.totals.used,
         Tab.bounded(tab.totals.held),
-        tab.debt(),
+        Math.min(tab.debt(), Rules.MAX_AMOUNT),
         tab.isFinal());
   }
 

@@ -30,6 +30,9 @@ final class RoomOutlook {
   /** Of one limit. A caller who would wait for more is told to ask again after these. */
   private static final int MOST_EVENTS = 32;
 
+  /** Likewise, if the ends of its holds and its events would visit more of its wallet. */
+  private static final long MOST_VISITS = 100_000;
+
   private final Account account;
   private final PeriodOpener calendar;
   private final long changeMs;
@@ -53,14 +56,19 @@ final class RoomOutlook {
       Limit live = account.limitSet().live(row.name());
       PlanLimit put =
           puts.stream().filter(it -> it.name().equals(row.name())).findAny().orElse(null);
-      if (live != null
-          && live.spec().takesGrants()
-          && (put != null || account.wallets().openFor(live) != null)) {
+      Wallet own = live == null ? null : account.wallets().openFor(live);
+      if (live != null && own != null && isTooLarge(own)) {
+        long nextEventMs = Math.min(own.dueAtMs(), changeMs);
+        if (nextEventMs != Answer.NEVER) {
+          giveUp(live, nextEventMs);
+        }
+        puts.remove(put);
+      } else if (live != null && live.spec().takesGrants() && (put != null || own != null)) {
         Wallet wallet = walletOf(live, row);
         boolean ends = put != null || change.deletes().contains(row.name());
         if (passTime(wallet, live, ends ? changeMs : Answer.NEVER) && put != null) {
-          Limit next = limitOf(put);
-          putAndPassTime(next.inheritsCreditOf(live) ? wallet : walletOf(next), put);
+          putAndPassTime(
+              limitOf(put).inheritsCreditOf(live) ? wallet : walletOf(limitOf(put)), put);
         }
         puts.remove(put);
       }
@@ -73,6 +81,10 @@ final class RoomOutlook {
         ? new Answer.Outlook(
             rows, ahead, narrowed, willBeSuspended ? Answer.NEVER : changeMs, Answer.NEVER)
         : new Answer.Outlook(rows, ahead, narrowed, 0, willBeSuspended ? changeMs : Answer.NEVER);
+  }
+
+  private static boolean isTooLarge(Wallet wallet) {
+    return (1 + wallet.outlook().closedSpansWithHolds()) * wallet.outlook().weight() > MOST_VISITS;
   }
 
   private boolean isNarrowed(String name) {
@@ -95,18 +107,27 @@ final class RoomOutlook {
     return wallet;
   }
 
-  /** For a limit that the change puts, for which credit may be waiting. */
-  private Wallet walletOf(Limit next) {
+  /**
+   * For a limit that the change puts, for which credit may be waiting. Null if that is too large.
+   */
+  private @Nullable Wallet walletOf(Limit next) {
     Wallet own = account.wallets().openFor(next);
-    return own == null ? new Wallet() : IdleWallet.copyOf(own, 0);
+    if (own == null) {
+      return new Wallet();
+    }
+    return isTooLarge(own) ? null : IdleWallet.copyOf(own, 0);
   }
 
   private Limit limitOf(PlanLimit put) {
     return account.limitSet().afterPut(put, ChangeRule.FORMAT_7, changeMs);
   }
 
-  private void putAndPassTime(Wallet wallet, PlanLimit put) {
+  private void putAndPassTime(@Nullable Wallet wallet, PlanLimit put) {
     Limit limit = limitOf(put);
+    if (wallet == null) {
+      giveUp(limit, changeMs);
+      return;
+    }
     applyEventsThrough(wallet, changeMs);
     CounterKey shared = change.continuedBy(put) == null ? null : wallet.outlook().current();
     if (limit.spec().takesGrants() && enter(wallet, limit, changeMs, shared)) {
@@ -119,6 +140,7 @@ final class RoomOutlook {
   /** Notes the room after each event before that instant. False if it could not get that far. */
   private boolean passTime(Wallet wallet, Limit limit, long beforeMs) {
     boolean periodsAreAlike = false;
+    long mostEvents = Math.min(MOST_EVENTS, MOST_VISITS / Math.max(1, wallet.outlook().weight()));
     for (int events = 0; ; events++) {
       long atMs = periodsAreAlike ? wallet.outlook().creditEndsAtMs() : wallet.dueAtMs();
       if (atMs >= beforeMs) {
@@ -129,7 +151,7 @@ final class RoomOutlook {
           wallet.outlook().current() == null
               && (limit.size() == 0
                   || !wallet.outlook().rollsOverBelow(limit.spec().extras().rollover()));
-      if (events == MOST_EVENTS || !enter(wallet, limit, atMs, null)) {
+      if (events == mostEvents || !enter(wallet, limit, atMs, null)) {
         giveUp(limit, atMs);
         return false;
       }

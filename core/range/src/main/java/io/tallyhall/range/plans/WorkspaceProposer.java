@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** Logs the changes of a whole workspace, with what apply cannot work out: periods and grounds. */
 public final class WorkspaceProposer {
   /** For a command that came out {@code SHORT}. */
-  public static final String GATHERING = "busy: the workspace's usage is being counted";
+  public static final String GATHERING =
+      "busy: the workspace's usage is being counted, or its earlier changes are being made";
 
   private static final long LEAST_RETENTION_MS = 24 * 3_600_000;
 

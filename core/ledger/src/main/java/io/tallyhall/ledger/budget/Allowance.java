@@ -1,0 +1,46 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.Position;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Bounds how many limits, periods, grants and spans one workspace makes one log entry visit. Once
+ * it is spent, the workspace's further steps of that kind change nothing, and are logged again.
+ * Every replica counts the same, and no image has the count.
+ */
+public final class Allowance {
+  static final long VISITS = 100_000;
+
+  /** A change is logged behind the commands that prepare it, so some steps always get in. */
+  private static final long MOST_FOR_A_STEP = VISITS / 4;
+
+  /** By the accounts' slots. */
+  private Map<Position, Long> visits = Map.of();
+
+  private boolean isInForce;
+  private boolean isSpentByAny;
+
+  /** It is in force in the entries of cluster format 8 and later. */
+  public void renew(boolean inForce) {
+    isInForce = inForce;
+    isSpentByAny = false;
+    visits = Map.of();
+  }
+
+  public boolean isInForce() {
+    return isInForce;
+  }
+
+  public boolean isSpentBy(Account account) {
+    return isSpentByAny && visits.getOrDefault(account.slot(), 0L) >= VISITS;
+  }
+
+  public void charge(Account account, long more) {
+    if (isInForce) {
+      visits = visits.isEmpty() ? new HashMap<>() : visits;
+      isSpentByAny |=
+          visits.merge(account.slot(), Math.min(more, MOST_FOR_A_STEP), Long::sum) >= VISITS;
+    }
+  }
+}
