@@ -19,6 +19,7 @@ import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.AlertReceiver;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Faults;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.inmemory.ManualWorkers;
@@ -65,6 +66,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     long roundTripMs;
 
     private int pipeline;
+    private boolean leadsAnew;
 
     Range(Bounds bounds, StateMachine machine, StateMachine follower) {
       this.bounds = bounds;
@@ -81,7 +83,18 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
     @Override
     public boolean canPropose() {
-      return true;
+      return !leadsAnew;
+    }
+
+    @Override
+    public void leadAnew() {
+      leadsAnew = true;
+      log.add(
+          () -> {
+            leadsAnew = false;
+            machine.follow();
+            machine.lead(this);
+          });
     }
 
     @Override
@@ -156,6 +169,8 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   Predicate<SentMessage> delivers = _ -> true;
   Function<Position, @Nullable Route> routes = _ -> null;
   Zones zones = Zones.UTC_ONLY;
+  Faults faults = Faults.FATAL;
+  Runnable beforeSending = () -> {};
   AlertReceiver receiver = AlertReceiver.NONE;
   int clusterFormat;
   long clusterId = 1;
@@ -189,6 +204,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     Environment environment =
         new Environment(this, timers, new SplittableRandom(1), null, null, null)
             .withWorkers(workers)
+            .withFaults((effect, cause) -> faults.contain(effect, cause))
             .withAlerts(new ToReceiver())
             .withZones(name -> zones.find(name));
     service =
@@ -196,7 +212,10 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
             environment,
             this,
             this,
-            (to, message) -> mail.add(new SentMessage(to, message)),
+            (to, message) -> {
+              beforeSending.run();
+              mail.add(new SentMessage(to, message));
+            },
             position -> routes.apply(position),
             () -> clusterFormat,
             () -> clusterId);

@@ -147,11 +147,14 @@ public final class HealthCheck {
     return null;
   }
 
-  /** Too few running voters are told of first, since no release would do without them. */
+  /** Too few voters that run and may vote are told of first, since no release would mend that. */
   private boolean hasStopped(RangeDescriptor group, Set<Long> withoutMajority) {
-    return !reports.stoppedVoters(group).isEmpty()
-        && 2 * reports.liveVoters(group) > group.voters().size()
-        && withoutMajority.contains(group.group());
+    if (reports.stoppedVoters(group).isEmpty() || !withoutMajority.contains(group.group())) {
+      return false;
+    }
+    List<StuckOn> stuck = reports.stuckAmong(group, group.voters());
+    int voting = reports.liveVoters(group) - nodesOf(stuck, HealthCheck::isRecovering).size();
+    return 2 * voting > group.voters().size();
   }
 
   /** By the word of its leader. */

@@ -66,6 +66,16 @@ class StepQueueTest {
     assertThat(takeEntry()).containsExactly(2L, 3L);
   }
 
+  @Test
+  void leavesOutARowWhoseWriterThrew() {
+    add(1, 0, NEVER);
+    queue.open().nextRow().u8(255);
+    add(2, 0, NEVER);
+    queue.open().nextRow().u8(255);
+
+    assertThat(takeEntry()).containsExactly(1L, 2L);
+  }
+
   /** A new leader of an earlier release's range logs its upgrade before it takes calls. */
   @Test
   void aBatchOpenedBeforeAnybodyEndsRowsStillEndsThem() {
@@ -99,7 +109,7 @@ class StepQueueTest {
   private void addRow(long key, long deadlineNanos) {
     Position position = new Position(0, 0, key);
     Request release = Request.Decide.release("w", "k");
-    KeyCommandCodec.writeRelease(position, queue.open().buffer());
+    KeyCommandCodec.writeRelease(position, queue.open().nextRow());
     queue.addRow(RangeAttempt.of(release, position, deadlineNanos, _ -> {}), null, 0, 0);
   }
 
