@@ -1,7 +1,6 @@
 package io.tallyhall.node;
 
 import io.tallyhall.cluster.load.SlowResource;
-import io.tallyhall.replication.ReplicaStop;
 import io.tallyhall.storage.records.RecordStore;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,7 +25,7 @@ public record NodeStats(
     int sleeping,
     int leaderless,
     int recovering,
-    List<ReplicaStop> stopped,
+    List<Stop> stopped,
     long leaderFaults,
     int peers,
     long merges,
@@ -37,6 +36,9 @@ public record NodeStats(
     @Nullable SlowResource slow,
     StateStats state,
     RecordStore.Stats records) {
+
+  /** {@code workspace} is empty if the entry that threw was no one workspace's. */
+  public record Stop(long range, String workspace, String cause) {}
 
   /** Of a whole node: its lanes' counts added up, and otherwise the worst of them. */
   public NodeStats plus(NodeStats lane) {

@@ -1,9 +1,9 @@
 package io.tallyhall.platform;
 
 /**
- * Decides whether a node goes on after a range's code has thrown. Callers catch {@link
- * RuntimeException}, {@link AssertionError} and {@link StackOverflowError}, and ask before they
- * clear up. Decision thread only.
+ * Decides whether a node goes on after the code for a call or a range has thrown. Callers catch
+ * {@link RuntimeException}, {@link AssertionError} and {@link StackOverflowError}, and ask before
+ * they clear up. For one thread.
  */
 public interface Faults {
   /** For tests, from which no bug may be hidden. */

@@ -120,6 +120,37 @@ class StoppedReplicaTest {
   }
 
   @Test
+  void aReleaseThatThrowsAtOldEntriesStopsAtThemWhenItStarts() {
+    cluster.add(1, 5);
+    cluster.run(500);
+    TestNode node = cluster.node(2);
+    node.kill();
+    node.poison = key -> key == 3;
+
+    node.start();
+
+    assertThat(node.host().stops()).extracting(ReplicaStop::group).containsExactly(RANGE);
+    cluster.add(5, 10);
+    cluster.assertFoundersComplete();
+  }
+
+  @Test
+  void oneThatThrowsBeforeALoggedSplitRefusesToStartAndLosesNothing() {
+    cluster.add(1, 5);
+    cluster.split(RANGE, OTHERS);
+    cluster.add(OTHERS, OTHERS + 2);
+    TestNode node = cluster.node(1);
+    node.kill();
+    node.poison = key -> key == 3;
+
+    assertThatThrownBy(node::start).hasMessageContaining("start the release that ran here last");
+
+    mend(node);
+    assertThat(node.host().views()).hasSize(2).noneMatch(ReplicaView::damaged);
+    cluster.assertFoundersComplete();
+  }
+
+  @Test
   void anExceptionThatNoTestPlantedStillEndsTheNode() {
     cluster.add(1, 2);
 

@@ -196,7 +196,7 @@ public final class Metrics {
             report -> {
               // Two lanes have the same range while one replaces the other.
               state().stats().stopped().stream()
-                  .map(stop -> List.of(Long.toString(stop.group()), stop.workspace(), stop.cause()))
+                  .map(stop -> List.of(Long.toString(stop.range()), stop.workspace(), stop.cause()))
                   .distinct()
                   .limit(MOST_STOPS_NAMED)
                   .forEach(labels -> report.call(1, labels.toArray(String[]::new)));

@@ -6,7 +6,7 @@ import java.io.UncheckedIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs the exceptions of one lane's ranges, at most one a second, and lets the node go on. */
+/** Logs the exceptions of one thread, at most one a second, and lets the node go on. */
 public final class LoggedFaults implements Faults {
   private static final Logger LOG = LoggerFactory.getLogger(LoggedFaults.class);
   private static final long INTERVAL_MILLIS = 1_000;

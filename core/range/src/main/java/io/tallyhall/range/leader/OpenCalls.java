@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OpenCalls {
   /** It claims nothing, so it is true wherever the call had got to. */
-  static final Answer FAILED = AttemptStep.inDoubt("this node met a fault, which is in its log");
+  public static final Answer FAILED =
+      AttemptStep.inDoubt("this node met a fault, which is in its log");
 
   private final List<Call> held = new ArrayList<>();
   private @Nullable Call newest;

@@ -7,6 +7,7 @@ import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.state.AppliedState;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,14 @@ public final class RecoveredReplica {
     committed = Math.max(committed, index);
   }
 
+  /** The ranges that later entries made have logs of their own, which a stop here would lose. */
+  private IllegalStateException cannotRepeat(Entry entry, Throwable cause) {
+    return new IllegalStateException(
+        "this release throws at entry %d of range %d, which this node has applied before; start the release that ran here last"
+            .formatted(entry.index(), group),
+        cause);
+  }
+
   /** Whether its state can be brought to just that entry. */
   boolean reaches(long index) {
     return applied.index() <= index && index <= applied.index() + unapplied.size();
@@ -107,7 +116,11 @@ public final class RecoveredReplica {
       if (entry.index() != applied.index() + 1) {
         throw new IllegalStateException("group " + group + " has a gap after " + applied);
       }
-      children = state.apply(entry, null);
+      try {
+        children = state.apply(entry, null);
+      } catch (RuntimeException | AssertionError | StackOverflowError e) {
+        throw e instanceof UncheckedIOException ofTheDisk ? ofTheDisk : cannotRepeat(entry, e);
+      }
       applied = entry.id();
       appliedHistory = appliedHistory.after(entry);
       if (entry.kind() == Entry.MEMBERSHIP) {
