@@ -124,7 +124,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
       log.add(
           () -> {
             machine.apply(command, proposedIn == pipeline ? proposal : null);
-            withoutZones(() -> follower.apply(command, null));
+            applies.accept(() -> withoutZones(() -> follower.apply(command, null)));
           });
     }
 
@@ -171,6 +171,10 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   Zones zones = Zones.UTC_ONLY;
   Faults faults = Faults.FATAL;
   Runnable beforeSending = () -> {};
+
+  /** Runs each entry on a follower. */
+  Consumer<Runnable> applies = Runnable::run;
+
   AlertReceiver receiver = AlertReceiver.NONE;
   int clusterFormat;
   long clusterId = 1;
@@ -182,7 +186,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   boolean aboutToLead;
   long deadlineNanos = Long.MAX_VALUE;
   boolean timeAgreed = true;
-  private final Map<Position, Stored> stored = new HashMap<>();
+  final Map<Position, Stored> stored = new HashMap<>();
   private final Map<String, Long> surpluses = new HashMap<>();
   private final Timers timers = new Timers(this);
   private final ManualWorkers workers = new ManualWorkers();

@@ -1,0 +1,43 @@
+package io.tallyhall.range;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tallyhall.steps.Steps;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * No legal call, in any state that legal calls can reach, makes a range throw, makes an entry slow,
+ * stays undecided in a healthy cluster, or reads a figure that is out of bounds.
+ *
+ * <p>For a hunt, {@code -DfuzzSeeds} says how many seeds to run, and {@code -DfirstSeed} where to
+ * begin. A failure shows the last {@code -DfuzzLines} lines of its story.
+ */
+class CallFuzzTest {
+  static LongStream seeds() {
+    long first = Long.getLong("firstSeed", 1);
+    return LongStream.range(first, first + Long.getLong("fuzzSeeds", 100));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void noWorkspaceHarmsItsRange(long seed) {
+    Steps.counting(() -> run(seed));
+  }
+
+  private static void run(long seed) {
+    FuzzedRun run = new FuzzedRun(seed);
+    try {
+      run.run();
+    } catch (RuntimeException | AssertionError failure) {
+      String story =
+          run.story.stream()
+              .skip(Math.max(0, run.story.size() - Integer.getInteger("fuzzLines", 30)))
+              .map(Supplier::get)
+              .collect(joining("\n"));
+      throw new AssertionError("seed %d: %s%n%s".formatted(seed, failure, story), failure);
+    }
+  }
+}

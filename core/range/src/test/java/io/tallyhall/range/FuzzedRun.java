@@ -1,0 +1,337 @@
+package io.tallyhall.range;
+
+import static io.tallyhall.api.Rules.MAX_AMOUNT;
+import static io.tallyhall.range.PlansTest.HOUR_MS;
+import static io.tallyhall.range.Rig.SHOP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.steps.Steps;
+import io.tallyhall.wire.AnswerCodec;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** One seed of {@link CallFuzzTest}: random calls on a rig, between faults and leaps of time. */
+final class FuzzedRun {
+  /** Some tens of milliseconds. A full entry of plain charges takes a tenth of it. */
+  private static final long MOST_STEPS_OF_AN_ENTRY = Long.getLong("fuzzSteps", 20_000_000);
+
+  private static final long PATIENCE_MS = 60_000;
+  private static final Request ALL_USAGE = new Request.ReadUsage(SHOP, null, true);
+
+  /** What has happened, to be shown after a failure. */
+  final List<Supplier<String>> story = new ArrayList<>();
+
+  private final Dice dice;
+  private final FuzzedCalls calls;
+  private final Map<String, Set<Amounts>> askedByKey = new HashMap<>();
+  private Rig rig = newRig();
+  private int largeEventsLeft = 2;
+
+  FuzzedRun(long seed) {
+    dice = new Dice(seed);
+    calls = new FuzzedCalls(dice, () -> rig.millis());
+  }
+
+  private static Rig newRig() {
+    Rig fresh = new Rig();
+    fresh.zones = ZoneId::of;
+    fresh.applies =
+        entry ->
+            assertThat(Steps.of(entry)).as("steps of an entry").isLessThan(MOST_STEPS_OF_AN_ENTRY);
+    return fresh;
+  }
+
+  void run() {
+    List<Runnable> events =
+        dice.favouring(
+            List.of(
+                this::leap,
+                this::leap,
+                () -> pass(dice.upTo(2_000)),
+                this::split,
+                this::merge,
+                this::callsAtOnce,
+                this::callsThroughAFault,
+                this::expireRecords,
+                rarely(this::restore),
+                rarely(this::purge),
+                rarely(this::flood),
+                rarely(this::habit)),
+            List.of(this::callsAtOnce));
+    IntStream.range(0, 3).forEach(_ -> decide(calls.putPlan()));
+    calls.signUp().forEach(this::decide);
+    if (dice.chance(50)) {
+      split();
+    }
+    for (int left = 40 + dice.below(160); left > 0; left--) {
+      if (dice.chance(75)) {
+        decide(calls.next());
+      } else {
+        dice.pick(events).run();
+      }
+    }
+    leap();
+    decide(ALL_USAGE);
+    assertReplicasAgree();
+  }
+
+  private Runnable rarely(Runnable event) {
+    return () -> {
+      if (dice.chance(35)) {
+        if (dice.chance(50)) {
+          calls.credit().forEach(this::decide);
+        }
+        event.run();
+        calls.probes().forEach(this::decide);
+      }
+    };
+  }
+
+  private void leap() {
+    long spanMs = calls.spanMs;
+    long leapMs = dice.upTo(dice.pick(spanMs / 10, spanMs / 2, spanMs, spanMs, 3 * spanMs));
+    leapBy(dice.chance(3) ? 50 * spanMs : leapMs);
+  }
+
+  private void leapBy(long millis) {
+    rig.skipTo(rig.millis() + millis);
+    tell("the time leaps");
+    if (dice.chance(20)) {
+      tell("each range gets a new leader");
+      List.copyOf(rig.ranges).forEach(range -> range.changeLeader(true));
+    }
+    pass(dice.pick(0, 0, 20, 600));
+  }
+
+  private void split() {
+    if (comeToRest() && rig.ranges.size() < 5 && rig.ranges.getFirst().machine.mayLogSplit()) {
+      tell("home splits");
+      rig.split(2 + dice.below(2));
+      comeToRest();
+      rig.ranges.sort(Comparator.comparing(range -> range.bounds.first()));
+    }
+  }
+
+  private void merge() {
+    if (comeToRest()
+        && rig.ranges.size() > 1
+        && rig.ranges.get(1).machine.mayLogSplit()
+        && rig.ranges.getFirst().machine.mayAbsorb(rig.ranges.get(1).machine)) {
+      tell("home absorbs the next range");
+      rig.merge();
+    }
+  }
+
+  private void callsAtOnce() {
+    decide(someCalls());
+  }
+
+  private List<Request> someCalls() {
+    return IntStream.range(0, 2 + dice.below(4)).mapToObj(_ -> calls.next()).toList();
+  }
+
+  private void callsThroughAFault() {
+    throughAFault(someCalls());
+  }
+
+  private void throughAFault(List<Request> requests) {
+    int index = dice.below(rig.ranges.size());
+    Rig.Range range = rig.ranges.get(index);
+    int fault = dice.below(3);
+    tell(
+        List.of("range %d stalls", "no mail reaches range %d", "range %d loses its leader")
+                .get(fault)
+                .formatted(index)
+            + " during the next calls, which are then sent again");
+    range.frozen = fault == 0;
+    rig.delivers = mail -> fault != 1 || !range.bounds.contains(mail.to());
+    requests.forEach(this::send);
+    if (fault == 2) {
+      IntStream.range(0, dice.below(4)).forEach(_ -> rig.step());
+      range.changeLeader(dice.chance(50));
+    } else if (dice.chance(30)) {
+      leap();
+    }
+    pass(dice.pick(20, 700, 3_000));
+    range.frozen = false;
+    rig.delivers = _ -> true;
+    decide(requests);
+  }
+
+  /** The store may keep a record for any time beyond the retention. */
+  private void expireRecords() {
+    tell("old records expire");
+    rig.forgottenThroughMs = rig.millis() - 25 * HOUR_MS;
+    rig.stored.values().removeIf(record -> record.endedAtMs() <= rig.forgottenThroughMs);
+  }
+
+  private void restore() {
+    pass(1_000);
+    Map<String, Long> before = workByPeriod();
+    tell("a backup is restored");
+    Rig fresh = newRig();
+    RiggedRestore.restore(rig, fresh);
+    rig = fresh;
+    workByPeriod()
+        .forEach(
+            (period, work) ->
+                assertThat(work)
+                    .as(period)
+                    .isGreaterThanOrEqualTo(before.getOrDefault(period, 0L)));
+  }
+
+  private Map<String, Long> workByPeriod() {
+    Map<String, Long> work = new HashMap<>();
+    if (decide(ALL_USAGE) instanceof Answer.Usage usage) {
+      for (LimitUsage row : usage.limits()) {
+        String period = row.name() + " " + row.periodStartMs() + " " + row.periodEndMs();
+        work.merge(period, row.window() == null ? row.used() + row.overage() : 0, Long::sum);
+      }
+    }
+    return work;
+  }
+
+  private void purge() {
+    decide(WorkspaceChange.delete(SHOP, true, 0));
+    for (int hours : List.of(12, 11, 3, 12, 12, 2, 1)) {
+      leapBy(hours * HOUR_MS);
+      pass(100);
+      if (dice.chance(20)) {
+        decide(calls.onAnOldKey());
+      }
+    }
+    calls.signUp().forEach(this::decide);
+    IntStream.range(0, 8).forEach(_ -> decide(calls.onAnOldKey()));
+  }
+
+  private void flood() {
+    if (largeEventsLeft-- > 0) {
+      for (List<Request> wave : calls.flood()) {
+        if (dice.chance(50)) {
+          throughAFault(wave);
+        } else {
+          decide(wave);
+        }
+      }
+    }
+  }
+
+  private void habit() {
+    if (largeEventsLeft-- > 0) {
+      Supplier<Request> change = calls.habit();
+      IntStream.range(0, dice.pick(45, 150)).forEach(_ -> decide(change.get()));
+      leapBy(calls.spanMs + 1_000);
+    }
+  }
+
+  private Answer decide(Request request) {
+    return decide(List.of(request)).getFirst();
+  }
+
+  /** Sends them at once, and each again until its answer is final, as every client does. */
+  private List<Answer> decide(List<Request> requests) {
+    rig.tick(dice.below(2));
+    Map<Integer, List<Answer>> open = new LinkedHashMap<>();
+    IntStream.range(0, requests.size()).forEach(i -> open.put(i, send(requests.get(i))));
+    List<Answer> finals = new ArrayList<>();
+    for (long waitedMs = 0, pauseMs = 1;
+        ;
+        waitedMs += pauseMs, pauseMs += pauseMs < 64 ? pauseMs : 0) {
+      comeToRest();
+      for (int i : List.copyOf(open.keySet())) {
+        Answer answer = open.get(i).isEmpty() ? null : open.get(i).getFirst();
+        if (answer != null && !(answer instanceof Answer.Retry)) {
+          open.remove(i);
+          finals.add(answer);
+          if (i < 5) {
+            tell(requests.get(i), answer);
+          }
+          check(requests.get(i), answer);
+        }
+      }
+      if (open.isEmpty()) {
+        return finals;
+      } else if (waitedMs > PATIENCE_MS) {
+        int first = open.keySet().iterator().next();
+        throw new AssertionError(
+            "no final answer from a healthy cluster: " + open.get(first) + requests.get(first));
+      }
+      rig.tick(pauseMs);
+      open.replaceAll((i, answers) -> answers.isEmpty() ? answers : send(requests.get(i)));
+    }
+  }
+
+  private List<Answer> send(Request request) {
+    if (request instanceof Request.Decide call && call.op().takesBudget()) {
+      askedByKey.computeIfAbsent(call.key(), _ -> new HashSet<>()).add(call.amounts());
+    }
+    return rig.send(request);
+  }
+
+  private void check(Request request, Answer answer) {
+    ByteWriter sent = new ByteWriter();
+    AnswerCodec.write(answer, sent);
+    AnswerCodec.read(new ByteReader(sent.toArray()));
+    if (answer instanceof Answer.Usage usage) {
+      usage.limits().forEach(FuzzedRun::check);
+    } else if (answer instanceof Answer.Found found && found.decision() != Status.VOIDED) {
+      assertThat(askedByKey.get(((Request.Decide) request).key())).contains(found.amounts());
+    }
+  }
+
+  private static void check(LimitUsage row) {
+    assertThat(LongStream.of(row.limit(), row.used(), row.held(), row.overage(), row.refunded()))
+        .as("%s", row)
+        .allMatch(amount -> amount >= 0 && amount <= MAX_AMOUNT);
+    assertThat(row.used() + (row.soft() ? 0 : row.held()))
+        .as("%s", row)
+        .isLessThanOrEqualTo(row.window() == null ? row.limit() : Long.MAX_VALUE);
+  }
+
+  private void assertReplicasAgree() {
+    for (Rig.Range range : rig.ranges) {
+      assertThat(Rig.imageOf(range.follower)).containsExactlyElementsOf(Rig.imageOf(range.machine));
+    }
+  }
+
+  private void pass(long millis) {
+    for (long left = millis; left > 0; left -= 20) {
+      rig.tick(20);
+      comeToRest();
+    }
+  }
+
+  /** False if the ranges keep asking each other, as they may until the clock moves. */
+  private boolean comeToRest() {
+    return IntStream.range(0, 60).anyMatch(_ -> !rig.step());
+  }
+
+  private void tell(Request request, Answer answer) {
+    long nowMs = rig.millis();
+    story.add(() -> "%s %s -> %.600s".formatted(Instant.ofEpochMilli(nowMs), request, answer));
+  }
+
+  private void tell(String event) {
+    long nowMs = rig.millis();
+    story.add(() -> Instant.ofEpochMilli(nowMs) + " " + event);
+  }
+}
