@@ -2,7 +2,8 @@
 
 docs/alerts.md: "Each alert comes once in a period", and may arrive "more than once with the same
 `webhook-id`". A customer gets its limit after the backup, passes a threshold, and its period turns
-final. Then the cluster is restored with whole logs. CONTROL=1 puts the limit before the backup.
+final. Then the cluster is restored with whole logs, and must send both again.
+CONTROL=1 puts the limit before the backup.
 """
 
 import collections
@@ -12,15 +13,15 @@ import threading
 import time
 
 from harness import PORT, eventually, tallyhall, verdict
-from operator_kit import CONTROL, Books, backup, found, now, require, url
+from operator_kit import CONTROL, Books, backup, found, kill, now, require, url
 
-ids = collections.defaultdict(set)
+ids = collections.defaultdict(list)
 
 
 class Receiver(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         alert = json.loads(self.rfile.read(int(self.headers["content-length"])))
-        ids[alert["type"]].add(self.headers["webhook-id"])
+        ids[alert["type"]].append(self.headers["webhook-id"])
         self.send_response(204)
         self.end_headers()
 
@@ -44,10 +45,14 @@ books.decide("charge", "acme", "k", {"t": 600})
 require(
     eventually(lambda: ids["threshold"] and ids["final"], 30), f"the old cluster sent {dict(ids)}"
 )
+kill(0)
+sent = {kind: len(ids[kind]) for kind in ("threshold", "final")}
 done = books.restore("--with-webhook")
 if done.returncode:
     verdict(f"the restore refused whole logs: {done.stderr}", True)
-repeated = eventually(lambda: len(ids["final"]) > 1, 15) or len(ids["threshold"]) > 1
+delivered = eventually(lambda: all(len(ids[kind]) > count for kind, count in sent.items()), 30)
+distinct = {kind: len(set(ids[kind])) for kind in sent}
 verdict(
-    f"distinct ids for one period: { {kind: len(seen) for kind, seen in ids.items()} }", repeated
+    f"sent again: {bool(delivered)}; distinct ids for one period: {distinct}",
+    not delivered or max(distinct.values()) > 1,
 )

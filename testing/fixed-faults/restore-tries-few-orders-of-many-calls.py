@@ -1,10 +1,13 @@
-"""After a restore every period reads as before, or else is named (R6). A cluster of 0.6.0: a hold that overruns after a
-move from a soft plan to a hard one with credit, and then the limit is deleted. The log also has 20,000 calls of
-nothing, so the restore tries only the extreme orders. With CONTROL=1 it has none."""
+"""After a restore every period reads as before, or else is named, however many calls it has.
 
+On a cluster of 0.6.0, a hold overruns after a move from a soft plan to a hard one with credit, and
+then the limit is deleted. The log also has 20,000 calls of nothing. With CONTROL=1 it has none.
+"""
+
+import json
 import time
 
-from harness import settle, verdict
+from harness import require, settle, verdict
 from operator_kit import BACKUP, CONTROL, Books, now
 from upgrade_kit import found_old, old_command
 
@@ -42,7 +45,11 @@ def read(node):
 
 
 before = read(0)
-done = b.restore()
-if done.returncode:
-    verdict(f"named: {done.stderr}", False)
-verdict(f"(used, overage) before: {before}, after: {read(1)}", before != read(1))
+done = b.restore("--accept-guesses")
+require(done.returncode == 0, f"the restore was refused: {done.stderr}")
+after, named = read(1), json.loads(done.stdout)["undetermined"]
+lost = sum(map(sum, before)) != sum(map(sum, after))
+verdict(
+    f"(used, overage) before: {before}, after: {after}; named: {len(named)}",
+    lost or (before != after and not named),
+)

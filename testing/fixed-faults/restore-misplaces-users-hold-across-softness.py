@@ -40,8 +40,9 @@ step(books.decide("commit", "acme", "held", {"t": 30}))
 if CONTROL:
     backup()
 before = figures(0)
-done = books.restore()
+done = books.restore("--accept-guesses")
 require(done.returncode == 0, f"the restore was refused: {done.stderr}")
 after = figures(1)
 named = json.loads(done.stdout)["undetermined"]
-verdict(f"used and overage were {before} and are {after}; named: {named}", before != after)
+wrong = sum(before) != sum(after) or (before != after and not named)
+verdict(f"used and overage were {before} and are {after}; named: {named}", wrong)
