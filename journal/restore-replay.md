@@ -3,6 +3,8 @@
 Restore had its own copy of the ledger's arithmetic, which missed parts of 0.6.0 and could not follow the wallets. It now makes logged calls again on a real `Ledger`.
 `CreditReplay`, `Takeovers`, `PeriodLimit`, `FallingCut`, `AlertReplay` and `CounterLog` are deleted.
 
+Steps 3 to 6 below are those of 0.7.0. [Exact, or named](exact-or-named.md) says what replaced them.
+
 ## The design
 
 1. `MergedAccount` makes one unsplit account as of home's last image. Where that image's wallet has counted other calls than the holders' images have, `Restatement` brings it into line.

@@ -10,6 +10,6 @@
 - A report that came after its hold expired has the same line as a report on a hold of that instant. If the workspace stopped itemising in between, only the first has a row.
 - An id of 0.6.0 comes from the millisecond of its limit's first PUT, which no answer gives.
 
-**Still open.** The third is now named. Naming the first was [tried](old-backup-refused-over-new-customer.md), and refused every new customer with a limit of its own. Naming the second would refuse every stream after a change of `itemise`. One more line settles each: a `release` for the denied call, and a report of zeros, which the clients' scopes write.
+**What ended it.** All three are [now named](../exact-or-named.md). We had [held back](old-backup-refused-over-new-customer.md) from naming the first two, because that names many customers whose bills are right. One more line settles each: a `release` for the denied call, and a report of zeros, which the clients' scopes write.
 
 **Tests.** `FormatsTest`, and the case `restore-loses-late-streams-row.py`.

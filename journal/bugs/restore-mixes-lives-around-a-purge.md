@@ -22,7 +22,7 @@ A third model broke the second fix three times. A deletion that was sent again l
 
 **Wrong guesses.** We first meant to go by the time alone, but an outage delays a purge's stages. We also took a lost home's time for that of its holders' images.
 
-**What is left.** A limit that came from a plan has no line, so its version before the purge is not always known. A return by a PUT of that limit then has no clear sign, and the restore can refuse the logs. `testing/known-issues/cases/restore-refuses-return-after-two-purges.py` shows that. A real fix would replay the first life before it judges the purge.
+**What is left.** The refusal in `testing/fixed-faults/restore-refuses-return-after-two-purges.py` had another cause than we thought. The version 1 after the second purge was taken as proof that the first had ended. A purge that the workspace's next version called off in time is now never taken to have ended.
 If the PUT that called a purge off is missing from the log, and no work followed for a day, the customer looks like a new one on the default plan. If a whole life lay after the backup, a later export does not know that it lacks that life's periods.
 
 **Tests.** `RestorePurgesTest`, and the seven cases about a purge in `testing/fixed-faults`.

@@ -10,8 +10,8 @@
 
 **Two later fixes.** Work that may be overage waited for the next event, even past an older period's overrun that shared its size (seed 4135). And a cut that opened a wallet seemed to show an unlogged hold (seed 4168).
 
-**Still open.** This is a sample of the orders, and a workspace with thousands of logged calls gets few steps or none. Naming every period in which a hold met credit would be sound, but would refuse most restores of such customers. An exact replay needs each hold's size and end in the logs, and so new fields in the API and the clients.
+**What ended it.** This was a sample of the orders, and a workspace with thousands of logged calls got few steps or none. In 0.8.0 the search went, and a restore is [exact or names the workspace](../exact-or-named.md).
 
 **Cost.** With 256 steps, `RestoreDifferentialTest` took 251 s, where another run before it took 116 s, both on a crowded machine. Hence the lower bound on steps.
 
-**Tests.** `RestoredCustomersTest` on seed 100000, and `RestorePlansTest.aBalanceThatDependsOnAHoldsSizeAndEndIsRightOrNamed`. The case `restore-tries-few-orders-of-many-calls.py` is expected to fail.
+**Tests.** `RestoredCustomersTest` on seed 100000, and `RestorePlansTest.aBalanceThatDependsOnAHoldsSizeAndEndIsRightOrNamed`. The case `restore-tries-few-orders-of-many-calls.py` now passes.
