@@ -56,7 +56,7 @@ before = usage("acme")["limit"]
 kill(0)
 empty([1])
 skew(25.9, 1)
-done = restore([1], books.work, books.changes)
+done = restore([1], books.work, books.changes, "--accept-guesses")
 if done.returncode:
     verdict(f"the restore was refused: {done.stderr}", True)
 after = usage("acme", node=1)["limit"]

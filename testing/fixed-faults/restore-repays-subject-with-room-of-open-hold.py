@@ -38,7 +38,7 @@ step(books.decide("commit", "acme", "held", {"t": 30}))
 if CONTROL:
     backup()
 before = figures(0)
-done = books.restore()
+done = books.restore("--accept-guesses")
 require(done.returncode == 0, f"the restore was refused: {done.stderr}")
 after = figures(1)
 named = json.loads(done.stdout)["undetermined"]

@@ -3,9 +3,11 @@ package io.tallyhall.cli.backup;
 import static io.tallyhall.cli.backup.RandomRestores.pass;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Restores random customers with whole logs. Unless the restore names a workspace, all that callers
+ * Restores random customers with their logs. Unless the restore names a workspace, all that callers
  * can read of it must be as in the old cluster, and so must the answers to later calls. Of one that
  * it names, the other periods must be so.
  */
@@ -38,6 +40,7 @@ class RestoredCustomersTest {
 
   private final List<RandomCustomer> customers = new ArrayList<>();
   private final List<String> differences = new ArrayList<>();
+  private long backedUpMs;
 
   static IntStream seeds() {
     return RandomRestores.seeds(
@@ -73,6 +76,7 @@ class RestoredCustomersTest {
     MemoryDisk folder = new MemoryDisk(random.split());
     Backup.take(old, folder, new Backup.Options(8_000_000, false, 0), random, _ -> {});
     customers.forEach(customer -> customer.note("BACKUP"));
+    backedUpMs = old.cluster.clock().wallMillis();
     run(old, random, rounds, customers);
     customers.forEach(RandomCustomer::finish);
 
@@ -147,11 +151,20 @@ class RestoredCustomersTest {
   }
 
   private Restore.Options logs() {
-    return RestoreRig.billing(customers.stream().flatMap(it -> it.work.stream()).toList())
+    return RestoreRig.billing(customers.stream().flatMap(this::workOf).toList())
         .withChanges(
             customers.stream().flatMap(it -> it.changes.stream()).toList(),
             RandomCustomer.CLOCK_ERROR_MS)
         .guessing();
+  }
+
+  /** Every other customer logs no later hold that billed nothing, except as its first call. */
+  private Stream<WorkLine> workOf(RandomCustomer customer) {
+    long firstMs = customer.work.stream().mapToLong(WorkLine::timeMs).min().orElse(0);
+    long loggedUntilMs =
+        customers.indexOf(customer) % 2 == 0 ? Long.MAX_VALUE : Math.max(firstMs, backedUpMs);
+    return customer.work.stream()
+        .filter(it -> it.op() != Op.RELEASE || it.timeMs() <= loggedUntilMs);
   }
 
   private void compare(RandomCustomer customer, Map<String, Object> was, Map<String, Object> is) {

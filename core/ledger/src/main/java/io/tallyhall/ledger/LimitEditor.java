@@ -70,8 +70,7 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
 
   private boolean wentInAnEarlierPeriod(Limit limit) {
     return ledger.usesFormat7()
-        && limit.liveUntilMs() < account.preview(limit.id(), ledger.timeMs()).period().startMs()
-        && !limit.spec().isEndless();
+        && limit.wentBefore(account.preview(limit.id(), ledger.timeMs()).period());
   }
 
   /** Returns the keeper of the limit's wallet if it has one, which has yet to set its caps. */

@@ -223,6 +223,14 @@ final class Exactness {
   /** Whether a threshold was reached depends on the limit at the end of each piece of work. */
   private void checkAlerts() {
     for (MergedBudget budget : periods) {
+      boolean hasRefunds =
+          budget.counters().refunded().room() > 0
+              || events.stream()
+                  .anyMatch(it -> it.kind == Event.Kind.REFUNDS && it.mayLieIn(budget.period));
+      if (budgets.formats().mayHaveReached8() && hasRefunds && budget.hasLoggedWork()) {
+        // From format 8, a threshold leaves refunded work out.
+        doubts.add(budget.limit, budget.period, Formats.LACKING);
+      }
       events.stream()
           .filter(event -> event.kind != Event.Kind.UPGRADES && event.mayLieIn(budget.period))
           .filter(event -> worksOf(budget).anyMatch(work -> work.mayStraddle(event)))

@@ -17,8 +17,10 @@ final class Formats {
 
   private final NavigableMap<Long, Integer> since = new TreeMap<>();
   private final boolean isKnown;
+  private final boolean mayHaveReached8;
 
   Formats(int imaged, List<LoggedChange.OfFormat> lines) {
+    mayHaveReached8 = imaged < 8 && lines.isEmpty();
     since.put(Long.MIN_VALUE, imaged);
     lines.stream()
         .filter(it -> it.format() > imaged)
@@ -33,6 +35,11 @@ final class Formats {
   /** Whether it is known when format 7 came. If not, the backup's is taken to have lasted. */
   boolean areKnown() {
     return isKnown;
+  }
+
+  /** Whether nothing says if format 8 came after the backup. */
+  boolean mayHaveReached8() {
+    return mayHaveReached8;
   }
 
   int at(long timeMs) {

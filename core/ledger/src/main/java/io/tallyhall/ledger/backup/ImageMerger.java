@@ -469,7 +469,7 @@ public final class ImageMerger {
       report.nameWhole(
           name,
           imageMs,
-          "a version that tells whether its purge had ended before it was put again");
+          "the line of its purge, or a version that tells whether that had ended before it was put again");
     }
     if (purged.hasTheImage()) {
       begunAgain.add(name);

@@ -25,7 +25,13 @@ record PurgedLife(long endedByMs, boolean hasTheImage, boolean isInDoubt) {
         imaged.remembered().stream().mapToLong(Limit::createdAtMs).reduce(imageMs, Math::min);
     // Only a purge can have left it with no limit for so long after a line.
     long endedByMs = createdMs - Purge.SHORTEST_MS - Purge.SLACK_MS;
-    boolean isInDoubt = false;
+    // A version goes back only after a purge, whose line is then missing.
+    boolean isInDoubt =
+        LoggedChange.only(WorkspaceLine.class, log)
+            .anyMatch(
+                it ->
+                    it.version() < imaged.settings().version()
+                        && it.sentAtMs() > imageMs + Purge.SHORTEST_MS);
     for (Purge purge : Purge.allOf(imaged, imageMs, log)) {
       Purge.Outcome outcome = purge.outcome(workMs);
       if (outcome == Purge.Outcome.ENDED) {

@@ -7,7 +7,6 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Rules;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.ledger.limits.ChangeRule;
@@ -154,26 +153,16 @@ final class WorkspaceReplay {
     return limitsAt(input.timeMs()).settings();
   }
 
+  /** An earlier restore has made or undone the lines from before it, and versions then repeat. */
   private List<WorkspaceLine> missingLines() {
     long imaged = trial.latest().settings().version();
-    List<WorkspaceLine> missing = new ArrayList<>();
-    for (LoggedChange each : log) {
-      // A far older line is from before an earlier restore or a purge, after which versions repeat.
-      if (each instanceof WorkspaceLine line
-          && line.timeMs() + clocks.errorMs()
-              >= Math.max(clocks.restoredAtMs(), clocks.imageMs() - Rules.MAX_TTL_MS)) {
-        if (line.version() > imaged) {
-          missing.add(line);
-        } else if (line.version() < imaged
-            && line.sentAtMs()
-                > Math.max(clocks.imageMs(), budgets.imagedAtMs()) + Rules.MAX_TTL_MS) {
-          lacking = "a backup from after the purge that came before " + line.place();
-        }
-      }
-    }
-    missing.sort(
-        Comparator.comparingLong(WorkspaceLine::version).thenComparingLong(WorkspaceLine::timeMs));
-    return missing;
+    return LoggedChange.only(WorkspaceLine.class, log)
+        .filter(
+            it -> it.version() > imaged && it.timeMs() + clocks.errorMs() >= clocks.restoredAtMs())
+        .sorted(
+            Comparator.comparingLong(WorkspaceLine::version)
+                .thenComparingLong(WorkspaceLine::timeMs))
+        .toList();
   }
 
   private void make(WorkspaceLine line) {

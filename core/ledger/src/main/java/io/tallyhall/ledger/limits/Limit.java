@@ -286,6 +286,11 @@ public record Limit(
     return spec.soft() != other.spec.soft();
   }
 
+  /** Whether it was deleted before that period of its own began, and so has nothing to hand on. */
+  public boolean wentBefore(Period current) {
+    return liveUntilMs() < current.startMs() && !spec.isEndless();
+  }
+
   public boolean hasAlerts() {
     return spec.extras().hasAlerts();
   }

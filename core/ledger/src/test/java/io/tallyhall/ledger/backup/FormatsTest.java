@@ -84,6 +84,21 @@ class FormatsTest {
     assertThat(lacking()).anyMatch(it -> it.startsWith("a format line"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 0, true", "7, 7, false", "7, 8, false", "8, 0, false"})
+  void aThresholdBesideARefundNeedsToKnowWhetherFormat8HadCome(
+      int imaged, int logged, boolean isNamed) {
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    image.beginEntry(imaged, 1_000);
+    var put = new Request.PutLimit("w", "t", DAILY.withAlertAt(50), 1_000, null, 0);
+    image.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
+    lines.add(new WorkLine("", "w", "k", Amounts.of("t", 700), 4_000, Op.REFUND));
+
+    merge(image, logged == 0 ? List.of() : List.of(new LoggedChange.OfFormat(logged, 1_500)));
+
+    assertThat(lacking()).isEqualTo(isNamed ? List.of(Formats.LACKING) : List.of());
+  }
+
   private List<String> lacking() {
     return report.undetermined().stream().map(MergeReport.Undetermined::missing).toList();
   }
