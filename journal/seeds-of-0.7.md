@@ -25,7 +25,7 @@ On `88fe951c`, which has the fixes below, 250 seeds from 210,000 ran, and none f
 
 ## Where the simulation asks too much
 
-No check was changed for these, so they can fail a hunt again.
+All four have been [mended since](seeds-of-0.8.md#where-the-simulation-asked-too-much).
 
 - In seed 201123, a lost node left two hosts, and one of them restarted with a wrong clock. That node has [no time](../core/cluster.md#time) until its clock is put right, as `status` advised. The simulated operator sets no clocks.
 - In seed 105379, a host with three nodes leapt by 147 s, and its time of day was then set back. A step must last as long as it is large, but the simulation waits for 60 s.

@@ -12,3 +12,5 @@ With eight ranges and a round trip of 3 s, a grant took 63 s with no holds, and 
 **Tried.** Fewer ends need that order since the first seed, and [waits grow sooner](bursts-keep-waits-short.md). The figures above were taken with both. The steps themselves must become fewer, and giving up the order would change bills.
 
 **Test.** `SlowExpiriesTest.inEightItTakesNoMore`, which is expected to fail.
+
+Seed 1799539269 of `80c6d829` is the same bug. Its reads waited for four minutes, since the simulation lets only one hold of a range expire at a time. With the usual 2,000 they still waited for over two, as the ends took about 20 s each.

@@ -6,7 +6,7 @@
 
 **Cause.** The node resumed an earlier life. Its peers recalled a later one from their disks, and so did not hear it. It ignored that, since a trial's folder recalls later lives too.
 
-**Fix.** A node believes a recalled life once it is *shunned*: for 10 s, all its peers have run and have had its history, and still none of its replicas has had a leader.
+**Fix.** A node believes a recalled life once it is *shunned*: for 10 s, all its peers have run and have had its history, and still none of the replicas that it shares with the teller has had a leader. Since 0.8.0 it [mostly need not wait](../lives.md#a-life-that-only-a-disk-recalls).
 It then begins a later life and asks what it has missed, which is always safe.
 
 **An option that we dropped.** Agreeing histories alone are not enough. An idle cluster agrees with a trial's folder, so both real nodes would begin to ask, and the trial's charges would count.

@@ -1,0 +1,53 @@
+# The seeds of 0.8.0
+
+A seed repeats its run only on the build that found it. So each was traced there, and each fix was first tried there, on top of that build alone.
+
+## The seven of `80c6d829`
+
+Seven of 3,000 seeds had failed. Four were faults of the product that are now fixed, each with a test that needs no seed.
+
+| Seeds | What happened | State |
+|---|---|---|
+| 1799537830, 1799538267 | A read showed that work had left a sliding window. A holder whose time was 20 ms behind then denied a charge for it. The `used` of 0 that looked wrong is how every sliding limit reads | [Fixed](rates.md#sliding-windows) |
+| 1799539006 | A node was ready without a range that counted on it | [Fixed](#a-missing-range-was-forgotten) |
+| 1799538170 | A node on an old disk was never answered by one peer | [Fixed](#a-lane-was-awaited-for-good) |
+| 1799538762 | One host had two replicas of every range and a wrong clock, and the third node was dead | The simulation [asked too much](#where-the-simulation-asked-too-much) |
+| 1799539269 | Beside a dead node and one 2.7 s away, a split workspace with credit answered no read for four minutes. Given more time, the seed passes | [Open](bugs/far-node-slows-split-grants.md) |
+| 1799539336 | A restore tried about 100 guesses for each of 28 merges, and each walked 1,900 periods | The guesses are gone |
+
+### A missing range was forgotten
+
+A node missed a split, and a peer told it of the child that it lacked. That peer then died. The next round of questions heard only the directory, which had not yet learned of the split, so nothing seemed to be missing.
+
+The first two fixes kept the earlier answer only while the directory was silent too, and the seed failed as before. A range now stays missing until one of its voters answers, or whoever named it does.
+The cost is that a node stays unready while all of those are silent, even if the range has merged away meanwhile. Its log names the range.
+`ReadinessTest.soDoesOneWhoseWitnessesFallSilent` is the test.
+
+### A lane was awaited for good
+
+A node answers a recovering peer only after every lane of that peer has said what it remembers. It learns the list of those lanes when the two compare histories, which it did once in its run.
+The peer then came back on a disk from before its last lane, and that lane's word never came. The lane could not be replaced either, since its node was not ready.
+
+The first guess was the order of lives, which a trace ruled out. A node now asks for the list again while it waits.
+Deleting a lane's folder does not show the bug, since a new lane replaces that one. `LanesTest.aNodeThatLosesALaneAsAPeerStartsIsStillAnswered` puts an older folder back within 100 ms of the peer's start.
+
+## Where the simulation asked too much
+
+In each case its own faults had gone beyond the [promise](../testing/simulation/README.md#under-which-faults), or it misread the truth. No check of an answer was changed, and no time limit.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 1799538762; 8000191 of `7c3c5372`; 201123 of `eaeaf9e4` | Half of the nodes or hosts had a wrong clock, so a node that started had no time | Only then, the operator sets the clocks if `status` says to. A lasting fault begins with right clocks if most of some range had wrong ones |
+| 105379 of `21438b6c` | A host with all three replicas leapt. The code that was to prevent that was never called | A host with most of a range stops sharing its clock before a leap. It still shares a jump of the time of day |
+| 8000486 of `7c3c5372` | A node ran every 1.8 s, which was longer than that seed's wait for the dead. Its removal was logged as another node died | Such a range is excused until the dead node returns, but only if the slow node's gaps are that long |
+| 102529 of `2a33c035` | Another node's move to the same machine was taken for the simulation's own | The power is cut only once a replica has applied the swap of those two |
+| 103833 of `21438b6c` | A pause counted as lasting after the node ran again | Its end begins a new stage, as its start does |
+
+All but 201123 and 102529 were run again with the change, on their builds, and pass.
+
+For 105379 we first gave the cluster as long as the step of its clocks, which is what the manual says. Its callers' resends then used up the run's 20 million events.
+
+## New seeds
+
+| Commit | Seeds | Failed |
+|---|---|---|
