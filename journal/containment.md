@@ -54,6 +54,10 @@ A term lasts at least a second, so that censuses and disk reads finish beside a 
 If the exception belongs to no call, the half-updated part may be one that knows which calls were logged. It could then say `busy` of a logged call. So all of the range's open calls get `unknown` first.
 That needs a list of the open calls, which costs each call one small object. Its effect on speed was not measured.
 
+## A state that cannot be read
+
+A decoder checks more than an encoder does, so a bug can write a state that no start can load. That would keep every node down after the next power cut. Such a replica starts as stopped, and each checkpoint carries its bytes on unread.
+
 ## Not hiding bugs
 
 Tests that noticed a dead node would now notice nothing. So containment is a policy of the environment, and the default rethrows. The simulation outlives only the exception that it planted, and a node with `-ea` outlives none.

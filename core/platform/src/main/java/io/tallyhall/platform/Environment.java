@@ -1,5 +1,8 @@
 package io.tallyhall.platform;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** All that a node's logic may touch of the world: real in production, seeded in simulation. */
@@ -34,6 +37,35 @@ public record Environment(
         BootNote.Shelf.NONE,
         AlertReceiver.NONE,
         Faults.FATAL);
+  }
+
+  /**
+   * As {@link Workers#submit}, for a job that runs a range's code. If that throws, and the node
+   * goes on, the job has failed.
+   *
+   * @param effect see {@link Faults#contain}
+   */
+  public <T> void submitContained(
+      Workers.Lane lane,
+      String effect,
+      Workers.Job<T> job,
+      Consumer<T> done,
+      Consumer<IOException> failed) {
+    Workers.Job<Runnable> contained =
+        () -> {
+          try {
+            T result = job.run();
+            return () -> done.accept(result);
+          } catch (UncheckedIOException e) {
+            throw e.getCause();
+          } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            return () -> {
+              faults.contain(effect, e);
+              failed.accept(new Faults.Contained(e));
+            };
+          }
+        };
+    workers.submit(lane, contained, Runnable::run, failed);
   }
 
   public Environment withWorkers(Workers other) {

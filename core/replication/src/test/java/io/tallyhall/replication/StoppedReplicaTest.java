@@ -151,6 +151,41 @@ class StoppedReplicaTest {
   }
 
   @Test
+  void aStoredStateThatCannotBeReadIsKeptForAMendedRelease() {
+    cluster.split(RANGE, OTHERS);
+    cluster.add(Tally.UNREADABLE, Tally.UNREADABLE + 3);
+    cluster.add(OTHERS, OTHERS + 300);
+    for (int restart = 1; restart <= 2; restart++) {
+      for (TestNode node : cluster.founders()) {
+        node.cutPower();
+        node.poison = key -> key == Tally.AT_A_RESTORE;
+        node.start();
+        assertThat(node.host().stops()).extracting(ReplicaStop::group).containsExactly(RANGE);
+      }
+      cluster.add(OTHERS + 300L * restart, OTHERS + 300L * (restart + 1));
+    }
+
+    cluster.founders().forEach(this::mend);
+
+    cluster.add(1, 3);
+    cluster.assertFoundersComplete();
+  }
+
+  @Test
+  void aSnapshotThatCannotBeReadFailsOnlyItsTransfer() {
+    cluster.add(Tally.UNREADABLE, Tally.UNREADABLE + 3);
+    TestNode learner = cluster.node(4);
+    learner.poison = key -> key == Tally.AT_A_RESTORE;
+
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, learner.id));
+    cluster.run(3_000);
+    assertThat(learner.view(RANGE).bounds()).isNull();
+
+    learner.poison = _ -> false;
+    cluster.assertComplete(learner);
+  }
+
+  @Test
   void anExceptionThatNoTestPlantedStillEndsTheNode() {
     cluster.add(1, 2);
 

@@ -38,6 +38,11 @@ final class Tally implements StateMachine {
 
   static final long AT_A_MERGE = -2;
 
+  /** Of an image that has the key {@link #UNREADABLE}. */
+  static final long AT_A_RESTORE = -3;
+
+  static final long UNREADABLE = 777;
+
   static final long HEAP_BYTES_PER_KEY = 10_000;
 
   /** From this key on, each makes a piece of the image larger than any frame may be. */
@@ -64,7 +69,11 @@ final class Tally implements StateMachine {
     public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
       TreeSet<Long> keys = new TreeSet<>();
       pieces.forEachRemaining(piece -> keys.addAll(new ByteReader(piece).list(Tally::readKey)));
-      return new Tally(bounds, this, keys);
+      Tally tally = new Tally(bounds, this, keys);
+      if (keys.contains(UNREADABLE)) {
+        tally.throwIfPoisoned(AT_A_RESTORE);
+      }
+      return tally;
     }
   }
 

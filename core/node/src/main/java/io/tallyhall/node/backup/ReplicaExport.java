@@ -84,21 +84,20 @@ final class ReplicaExport {
     waiting = reply;
     LedgerImage image = ledger.freeze();
     long nextSinceMs = ledger.nextRecordsFromMs();
-    environment
-        .workers()
-        .submit(
-            Workers.Lane.FLUSH,
-            () -> encode(image, tail, version1),
-            done -> {
-              if (done.fault() != null) {
-                environment.faults().contain("A salvage leaves out the end of a log", done.fault());
-              }
-              encoded = done;
-              reply(
-                  new BackupReply.Opened(
-                      bounds, done.timeMs(), nextSinceMs, !request.salvage(), lostKeys, mergedAt));
-            },
-            this::failed);
+    environment.submitContained(
+        Workers.Lane.FLUSH,
+        "A range cannot be backed up",
+        () -> encode(image, tail, version1),
+        done -> {
+          if (done.fault() != null) {
+            environment.faults().contain("A salvage leaves out the end of a log", done.fault());
+          }
+          encoded = done;
+          reply(
+              new BackupReply.Opened(
+                  bounds, done.timeMs(), nextSinceMs, !request.salvage(), lostKeys, mergedAt));
+        },
+        this::failed);
   }
 
   void read(long page, Consumer<BackupReply> reply) {

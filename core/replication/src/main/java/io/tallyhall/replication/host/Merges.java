@@ -58,8 +58,12 @@ public final class Merges {
     }
     StateMachine.Image image = stateOf(replica).machine().freeze();
     host.environment()
-        .workers()
-        .submit(Workers.Lane.FLUSH, () -> fits(piecesOf(image)), answer, _ -> answer.accept(false));
+        .submitContained(
+            Workers.Lane.FLUSH,
+            "A merge is put off",
+            () -> fits(piecesOf(image)),
+            answer,
+            _ -> answer.accept(false));
   }
 
   /** Both must be served here, and have the same voters, all of which are up to date. */

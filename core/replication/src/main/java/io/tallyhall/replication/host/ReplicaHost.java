@@ -129,7 +129,7 @@ public final class ReplicaHost {
       throws IOException {
     StateMachineFactories machines = new StateMachineFactories(ranges, directory);
     SnapshotFiles snapshotFiles = new SnapshotFiles(environment);
-    StartupReplay replay = new StartupReplay(machines, snapshotFiles);
+    StartupReplay replay = new StartupReplay(machines, snapshotFiles, environment.faults());
     records.beginReplay();
     SharedLog log = replay.run(environment, storage, peers.self(), past, records.check());
     ReplicaLog replicaLog = new ReplicaLog(log);

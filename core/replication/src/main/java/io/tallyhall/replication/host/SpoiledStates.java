@@ -57,21 +57,12 @@ final class SpoiledStates {
   private void read(Map<Long, Long> lastApplied, Runnable done) {
     Environment environment = host.environment();
     var reader = new LastGoodStates(environment.disk(), host.self(), log.files(), host.machines());
-    Workers.Job<Runnable> job =
-        () -> {
-          try {
-            Map<Long, AppliedState> states = reader.read(lastApplied);
-            return () -> take(states, lastApplied, done);
-          } catch (UncheckedIOException e) {
-            throw e.getCause();
-          } catch (RuntimeException | AssertionError | StackOverflowError e) {
-            return () -> {
-              environment.faults().contain("A stopped range's last good state is delayed", e);
-              failed(new IOException(e), done);
-            };
-          }
-        };
-    environment.workers().submit(Workers.Lane.EXPORT, job, Runnable::run, e -> failed(e, done));
+    environment.submitContained(
+        Workers.Lane.EXPORT,
+        "A stopped range's last good state is delayed",
+        () -> reader.read(lastApplied),
+        states -> take(states, lastApplied, done),
+        cause -> failed(cause, done));
   }
 
   private void take(Map<Long, AppliedState> states, Map<Long, Long> lastApplied, Runnable done) {
@@ -83,6 +74,10 @@ final class SpoiledStates {
         if (state == null) {
           lacksOne = true;
         } else {
+          Throwable unread = state.unreadBecause();
+          if (unread != null) {
+            host.environment().faults().contain("A stopped range cannot be backed up", unread);
+          }
           replica.regain(state);
         }
       }

@@ -69,7 +69,7 @@ public final class LastGoodStates {
             AppliedState state = requireNonNull(replica.state());
             List<byte[]> image = new ArrayList<>();
             state.machine().freeze().encode(image::add);
-            states.put(group, machines.restore(group, state.config(), image));
+            states.put(group, machines.restoreOrKeep(group, state.config(), image));
           }
         });
     return states;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.Faults;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.local.HostContext;
@@ -185,7 +186,16 @@ final class IncomingSnapshot {
           files.write(fileId, image);
           return host.machines().restore(offer.group(), config, image);
         };
-    host.environment().workers().submit(Workers.Lane.FLUSH, job, this::install, this::failed);
+    host.environment()
+        .submitContained(
+            Workers.Lane.FLUSH,
+            "A snapshot cannot be read",
+            job,
+            this::install,
+            failure -> {
+              files.delete(fileId);
+              failed(failure);
+            });
   }
 
   private void install(AppliedState state) {
@@ -198,7 +208,7 @@ final class IncomingSnapshot {
   }
 
   private void failed(IOException failure) {
-    if (!(failure instanceof DamagedException)) {
+    if (!(failure instanceof DamagedException || failure instanceof Faults.Contained)) {
       DiskFailures.stopUnlessFull(failure);
     }
     if (failure instanceof RecordImport.NoRoomException refusal) {

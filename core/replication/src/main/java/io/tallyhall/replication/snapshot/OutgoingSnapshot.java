@@ -272,7 +272,8 @@ final class OutgoingSnapshot {
           add(Kind.END, SnapshotMessage.NOTHING);
           onProgress.run();
         };
-    host.environment().workers().submit(Workers.Lane.FLUSH, job, done, this::failed);
+    host.environment()
+        .submitContained(Workers.Lane.FLUSH, "A snapshot cannot be made", job, done, this::failed);
   }
 
   private static void cut(byte[] piece, List<ImageChunk> into) {

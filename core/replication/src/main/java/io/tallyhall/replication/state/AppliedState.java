@@ -49,11 +49,16 @@ public final class AppliedState {
 
   /** What is left after {@link #apply} has thrown: the configuration from before that entry. */
   public AppliedState spoiled() {
-    return new AppliedState(config, new SpoiledMachine(machine.heapBytes()));
+    return new AppliedState(config, new StoppedMachine.Spoiled(machine.heapBytes()));
   }
 
   public boolean isSpoiled() {
-    return machine instanceof SpoiledMachine;
+    return machine instanceof StoppedMachine.Spoiled;
+  }
+
+  /** Null unless this only keeps an image; see {@link StateMachineFactories#restoreOrKeep}. */
+  public @Nullable Throwable unreadBecause() {
+    return machine instanceof StoppedMachine.Unread unread ? unread.cause() : null;
   }
 
   /** Returns the children that the entry makes: none unless it is a split. */

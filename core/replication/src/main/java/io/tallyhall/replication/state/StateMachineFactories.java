@@ -14,6 +14,15 @@ public record StateMachineFactories(StateMachine.Factory ranges, StateMachine.Fa
     return new AppliedState(config, factory(group).restore(config.bounds(), pieces.iterator()));
   }
 
+  /** If reading the image throws, the state only keeps it, and its replica must stop. */
+  public AppliedState restoreOrKeep(long group, GroupConfig config, List<byte[]> pieces) {
+    try {
+      return restore(group, config, pieces);
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      return new AppliedState(config, new StoppedMachine.Unread(List.copyOf(pieces), e));
+    }
+  }
+
   /** See {@link StateMachine.Factory#aside}. */
   public StateMachineFactories aside() {
     return new StateMachineFactories(ranges.aside(), directory.aside());
