@@ -49,3 +49,42 @@ One run of three nodes and a Python receiver, all on two cores of a crowded mach
 | It then recovers, and a node is killed at that moment | All 1,000 arrived within 14.5 s. |
 
 A lane sends at most 64 alerts in each round trip to the receiver, or in each tick of 20 ms. So the 30 s hold for a burst only if the receiver is quick: at 100 ms an alert, a lane clears about 19,000 in that time.
+
+## Refunds and thresholds
+
+A refund raises `limit` and leaves `used`, so their ratio neared 100%. Fifty refunded jobs of 100 on a limit of 1,000 sent five alerts at 80%.
+
+| Option | Verdict |
+|---|---|
+| Subtract the row's `refunded` | It includes refunds of earlier periods, which give no room, so the alert would come late. |
+| Subtract the room that the holders have counted | A census can see a refund at home and not yet at its holder, and an alert's row would then not show its threshold. |
+| Subtract the room that home has added, from both the work and the limit | Chosen. It needs no new state, and 100% still means that nothing remains. |
+| Also stop refunds from arming a threshold again | One mistaken large charge would then use up the period's warning. |
+
+## Denials of large requests
+
+One reserve for a model's whole window sent `first_denial` while the budget was whole, and the real end sent nothing.
+
+| Option | Verdict |
+|---|---|
+| Ignore requests that exceed the whole limit | A request for 90% of it has the same effect, and that customer is turned away untold. |
+| Tell again whenever what is unspent has halved | It gives up to 53 alerts, most of them in the last few units. Its ids would be counted, so a restored cluster could give the real end an id that the old one had used. |
+| Tell again at each of a few fixed stages | Chosen, with 50%, 90% and 99%. The stage is part of the id. Small requests still cause one alert, and no requests cause more than four. |
+
+A holder of a split workspace does not know the stage, so it counts its denials, and a census shows that there are new ones. The version alone could not tell a denial before a stage from one after it.
+
+## Counting before a raise
+
+A split workspace missed a threshold if its limit rose before the next census, and its later alerts then had other ids than an unsplit one's or a restored one's.
+`AlertsBeforeARaiseTest` showed that in five of six ways to raise a limit.
+
+Judging the first census after the raise by the old limit would cost nothing. But with a range away that census may come an hour later, and would send false alerts. So the census comes first, and the raise gets `busy` without it.
+A waiting change goes on even if the census fails, since its workspace decides nothing until then. It takes none after a period's end, which first gave three periods a `final` by the old list.
+
+## The webhook's connections
+
+Both of the JDK's HTTP clients try only a name's first address. Apache's tries each in turn, so the webhook and the command line now use it.
+OkHttp would try them side by side, but it rewrites paths and resends requests by itself, and the command line must know of every attempt. It was not tried.
+
+`Retry-After` quiets the whole node, and not one alert, since a receiver's limit is on all posts. Its alerts go on coming round, and are refused without a post.
+A wait counts for an hour at most, or one answer could outlast an alert's day.

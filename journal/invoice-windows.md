@@ -31,3 +31,17 @@ One workspace used to fail the export for all. Now it can be [set aside](bugs/on
 A spreadsheet garbles UTF-8 without one, and a program that does not expect one misreads the first column's name. The export
 has the mark only if it has a letter beyond ASCII, so programs whose exports were plain ASCII go on as before. The price is
 that such a program first meets the mark with its first accented name.
+
+## A window from one first to the next
+
+`--ended-between 2027-01-01 2027-02-01` gave December. Including the window's end would mend that only in UTC and east of it, and a program with such windows would skip one month, in silence, when it upgraded.
+So a bare first of the month is refused, and the same instant written out is taken.
+
+## Limits that an instant no longer reaches
+
+A read with `at` leaves them out, which the console needs. `export --at` now also reads a window of one millisecond, which is refused for such a limit. A new field in the read would have done the same, but needed a new form on the wire.
+
+## Prepaid work
+
+The manual's one formula billed again what credit had paid. A final row's `limit` less the size gives that credit only if there was no cut, rollover, plain grant or late refund.
+`overage` is exact in every case, so the manual now bills only that on a limit that is paid beforehand.

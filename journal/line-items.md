@@ -67,4 +67,17 @@ They now have a lane that never rests, and gives way only by its niceness. On fo
 
 - A pass wakes every range that it reads. A large fleet should use parts, and read less often.
 - On a restored cluster, a reader's first pass must end within an hour.
-- Usage by hour and day is kept in each holder's memory, so it tells only 256 combinations of labels apart.
+- Usage by hour and day is kept in each holder's memory, so it tells only 256 combinations of labels apart, and 256 more values of each label.
+
+## One label hid another
+
+With 60 API keys and 5 models, a new model read `other`, even in a read by model alone.
+
+| Option | Verdict |
+|---|---|
+| Allow more combinations | It only moves the edge. |
+| When the table is full, drop the label with the most values | Which label that is changes as values arrive, so some work still loses its model. |
+| Count such work under every subset of its labels | It is exact for any grouping, but takes up to 14 more cells for each bill. |
+| Count such work under each label alone | Chosen. A read by one label is exact while that label has few values, and a workspace with few combinations pays nothing. |
+
+`group=member` gave one row for all members. A label may have that name, which is the way to get such rows, so the read is refused only if no row has one.

@@ -10,6 +10,6 @@
 
 **A wrong guess.** 64 KiB seemed enough. But 64 windows with the longest numbers take 40 KB, which leaves sure room for only about 250 counters.
 
-**Cost.** Each call reads and writes the whole row, so a subject with thousands of counters is slower. Late reports are not refused: if they met over a thousand limits that were put after the row became full, it would be cut down by the old rule.
+**Cost.** Each call reads and writes the whole row, so a subject with thousands of counters is slower. Late reports are not refused, so with the largest amounts and thousands of new limits they could still outgrow a row. From format 8, a workspace may have only 512 such limits whose counters can be read (`SubjectRowBoundsTest`).
 
 **Tests.** `LargeSubjectTest` and `SegmentedTableTest.valuesLargerThanASegmentComeAndGoBesideSmallOnes`.

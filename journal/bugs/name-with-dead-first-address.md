@@ -6,7 +6,7 @@
 
 **Cause.** `BackgroundResolver` always picked the first.
 
-**Fix.** Each new connection takes the next address of the first one's family.
+**Fix.** Each new connection takes the next address of the first one's family. That never reached a node that listens only on the other family, so after a failed connection the turns now include all addresses, until one works.
 
 **Cost.** None.
 
