@@ -20,4 +20,5 @@ No fix keeps all the promises. Take a deleted limit of 100, and a hold that grow
 
 **Cost.** None.
 
-**Tests.** `ReportTest.aHoldGrowsOnOneMeterAfterItsOtherHasLostItsLimit`. `aDeletedLimitStopsNoGrowth` is expected to fail.
+**Tests.** `ReportTest.aHoldGrowsOnOneMeterAfterItsOtherHasLostItsLimit`. `aDeletedLimitBindsTheHoldsThatItAdmittedAndNoOthers` asserts what the manual now says of a deleted limit.
+A second model tried to let such a hold grow on its live limits alone. Its work would then be overage on the deleted limit's invoice, although `"grown": true` says that it has room. Growing it there too would break P5 for a limit that can be put again.

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Other workspaces wait while an entry applies, so what one workspace holds must not lengthen it.
@@ -97,6 +98,50 @@ class BoundedEntriesTest {
                   spendTopUps(rig, 0, topUps);
                   return Steps.of(() -> rig.ask(WorkspaceChange.delete(SHOP, false, 0)));
                 }));
+  }
+
+  @Test
+  void soDoesTheReleaseOfAHoldWhoseCreditWasTakenBackMeanwhile() {
+    Steps.counting(
+        () ->
+            assertAboutLinear(
+                60,
+                topUps -> {
+                  Rig rig = rigWithAHoldOnCredit(100L * topUps);
+                  spendTopUps(rig, 0, topUps);
+                  rig.ask(new Request.TakeBack(SHOP, "tokens", "first"));
+                  spendTopUps(rig, topUps, topUps);
+                  long steps = Steps.of(() -> rig.ask(Decide.release(SHOP, "hold")));
+                  assertThat(rig.usage().remaining()).isEqualTo(100L * topUps);
+                  return steps;
+                }));
+  }
+
+  @Test
+  @ExpectedToFail("Each top-up that it frees relieves the next, and each visits all later spans")
+  void soDoesItIfLaterTopUpsHavePaidForEarlierOverage() {
+    Steps.counting(
+        () ->
+            assertAboutLinear(
+                100,
+                spans -> {
+                  Rig rig = rigWithAHoldOnCredit(1);
+                  for (int i = 0; i < spans; i++) {
+                    topUp(rig, "nothing" + i, 0);
+                    rig.ask(Decide.record(SHOP, "k" + i, tokens(i == 0 ? 50 : 100)));
+                    rig.ask(new Request.TakeBack(SHOP, "tokens", "first"));
+                  }
+                  IntStream.range(0, spans).forEach(i -> topUp(rig, "g" + i, 100));
+                  return Steps.of(() -> rig.ask(Decide.release(SHOP, "hold")));
+                }));
+  }
+
+  private static Rig rigWithAHoldOnCredit(long amount) {
+    Rig rig = new Rig();
+    rig.ask(put(LIFETIME, 0));
+    topUp(rig, "first", amount);
+    rig.reserve("hold", amount, 3_600_000);
+    return rig;
   }
 
   @ParameterizedTest

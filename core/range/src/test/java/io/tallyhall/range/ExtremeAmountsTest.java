@@ -11,9 +11,13 @@ import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.ledger.wallet.Reading;
+import io.tallyhall.ledger.wallet.Wallet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +37,8 @@ class ExtremeAmountsTest {
   void hugeRecordsLeaveTheWalletWholeHoweverLateHomeHearsOfThem(boolean soft, int records) {
     put(soft ? SOFT : HARD, 1_000, 3);
     grant("first", 100);
+    rig.ask(Decide.record(SHOP, rig.keyIn(1), tokens(MAX_AMOUNT)));
+    rig.pass(200);
     for (int i = 0; i < records; i++) {
       rig.send(Decide.record(SHOP, rig.keyIn(1 + i % 2), tokens(MAX_AMOUNT)));
       rig.send(Decide.record(SHOP, rig.keyIn(1), tokens(MAX_AMOUNT)));
@@ -41,8 +47,10 @@ class ExtremeAmountsTest {
       }
     }
     rig.pass(200);
+    grant("nothing", 0);
     assertThat(rig.ask(Request.ReadUsage.lookingAhead(SHOP))).isInstanceOf(Answer.Outlook.class);
     assertRow(1_100, 0, MAX_AMOUNT);
+    assertThat(readingOfTheWallet()).isEqualTo(new Reading(1_100, 1_100, 0, MAX_AMOUNT, false));
 
     rig.merge();
     grant("second", 50);
@@ -143,6 +151,23 @@ class ExtremeAmountsTest {
     assertThat(rig.usage().refunded()).isEqualTo(500);
     assertThat(rig.charge("too much", room + 1).status()).isEqualTo(Status.DENIED);
     assertThat(rig.charge("the rest", room).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
+  void aNewAnchorGivesRoomAgainAfterAHugeRecordsRefund() {
+    put(HARD, 1_000, 1);
+    rig.ask(Decide.record(SHOP, "mistake", tokens(MAX_AMOUNT)));
+    rig.ask(Decide.refund(SHOP, "mistake", tokens(MAX_AMOUNT)));
+    assertThat(rig.usage().remaining()).isZero();
+    PlansTest.put(rig, PlansTest.EDIT.anchoredAt(new WorkspaceEdit.Anchor(rig.millis(), "UTC")));
+    assertThat(rig.usage().remaining()).isEqualTo(1_000);
+  }
+
+  private Reading readingOfTheWallet() {
+    var ledger = ((RangeMachine) rig.ranges.getFirst().machine).ledger();
+    Wallet wallet =
+        ledger.accounts().find(Position.home(SHOP), SHOP).wallets().of("tokens").getFirst();
+    return wallet.reading(wallet.outlook().current());
   }
 
   private void put(LimitSpec spec, long size, int ways) {

@@ -15,16 +15,38 @@ record Relief(Source source, long amount, List<Span> spans) {
   /** A part that may be relieved, and how many spans before it could not use the source. */
   private record Payment(Source payer, Span span, int unableBefore) {}
 
-  /** What it frees goes on to relieve others, in a chain that may be too long for the stack. */
+  /** What it frees goes on to relieve others. */
   void apply() {
-    Deque<Relief> waiting = new ArrayDeque<>(List.of(this));
-    while (amount > 0 && !waiting.isEmpty()) {
-      waiting.pop().takeOver().reversed().forEach(waiting::push);
+    if (amount <= 0) {
+      return;
+    }
+    List<Span> unable = new ArrayList<>();
+    PaymentQueue ofUnable = null;
+    for (Relief freed : takeOver(unable)) {
+      if (freed.spans.isEmpty()) {
+        continue;
+      }
+      if (freed.spans.size() == unable.size()
+          && freed.source.fromSpan <= unable.getFirst().number) {
+        ofUnable = ofUnable == null ? new PaymentQueue(unable) : ofUnable;
+        ofUnable.relieveBy(freed.source, freed.amount);
+      } else {
+        ofUnable = null;
+        freed.applyAsAChain();
+      }
     }
   }
 
-  private List<Relief> takeOver() {
-    List<Span> unable = new ArrayList<>();
+  /** It may be too long for the stack. */
+  private void applyAsAChain() {
+    Deque<Relief> waiting = new ArrayDeque<>(List.of(this));
+    while (!waiting.isEmpty()) {
+      waiting.pop().takeOver(new ArrayList<>()).reversed().forEach(waiting::push);
+    }
+  }
+
+  /** Adds the spans that could not use the source to {@code unable}. */
+  private List<Relief> takeOver(List<Span> unable) {
     List<Payment> payments = new ArrayList<>();
     for (Span span : spans) {
       if (!span.couldUse(source)) {
