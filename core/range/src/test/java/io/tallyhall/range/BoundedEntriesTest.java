@@ -167,7 +167,21 @@ class BoundedEntriesTest {
   }
 
   @Test
-  void soAreGrants() {
+  @ExpectedToFail("Each end visits every grant, so only the work of one entry has a bound")
+  void theirSumGrowsAsTheGrantsDo() {
+    Steps.counting(
+        () ->
+            assertAboutLinear(
+                50,
+                grants -> {
+                  Rig rig = rigWithAHoldOnEachGrant(grants, 1);
+                  return Steps.of(
+                      () -> IntStream.range(0, grants).forEach(i -> rig.ask(release(i))));
+                }));
+  }
+
+  @Test
+  void grantsAreSpreadOverEntriesToo() {
     Steps.counting(
         () -> {
           Rig rig = rigWithAHoldOnEachGrant(500, 1);

@@ -4,9 +4,11 @@ import static io.tallyhall.range.Rig.SHOP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Holds from before the last of many grants expire. Bytes allocated stand in for time here. */
@@ -23,11 +25,12 @@ class ManyGrantsTest {
   void otherWorkspacesWaitBehindOnlySomeOfTheEnds() {
     Rig rig = rigWithExpiredHolds(1_000);
 
-    rig.pass(10);
-    assertThat(openHolds(rig)).isBetween(HOLDS / 2, HOLDS - 1);
+    rig.tick(10);
+    for (int before = HOLDS; rig.step(); before = openHolds(rig)) {
+      assertThat(before - openHolds(rig)).isLessThan(HOLDS / 4);
+    }
 
-    rig.pass(100);
-    assertThat(openHolds(rig)).isZero();
+    assertThat(openHolds(rig)).as("without a further sweep").isZero();
     rig.assertSound();
   }
 
@@ -36,7 +39,10 @@ class ManyGrantsTest {
     Rig rig = rigWithHolds(1_000);
     rig.put("tokens", 1_000_000);
     closeSpanAndExpireHolds(rig);
-    assertThat(rig.charge("fits", 1).status()).isEqualTo(Status.ALLOWED);
+    rig.tick(10);
+    List<Answer> answers = rig.send(Request.Decide.charge(SHOP, "fits", Rig.tokens(1)));
+    while (answers.isEmpty() && rig.step()) {}
+    assertThat(answers).extracting(Answer::status).containsExactly(Status.ALLOWED);
     assertThat(openHolds(rig)).isPositive();
   }
 

@@ -7,6 +7,7 @@ import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.HoldTerms;
 import io.tallyhall.ledger.HoldTurns;
 import io.tallyhall.ledger.Holds;
+import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
@@ -24,6 +25,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -42,7 +45,10 @@ public final class HoldSweeper {
    * An end that a wallet counts visits each of its grants, on every replica, while other workspaces
    * wait. So one workspace's such ends in the log, times its grants, stay below this.
    */
-  private static final long MOST_GRANT_VISITS = 250_000;
+  private static final long MOST_GRANT_VISITS = 100_000;
+
+  private static final Comparator<HoldTerms> BY_EXPIRY =
+      Comparator.comparingLong(HoldTerms::expiresAtMs);
 
   private final ProposalPipeline pipeline;
   private final OverdueHolds overdue;
@@ -55,6 +61,9 @@ public final class HoldSweeper {
 
   /** Those of {@link #expiring} that visit many grants, by the workspace's hash. */
   private final Map<Long, Set<Position>> costly = new HashMap<>();
+
+  /** By the same hash, the last sweep's costly holds, which go on without a further sweep. */
+  private final Map<Long, Queue<HoldTerms>> costlyToCome = new HashMap<>();
 
   /** The holds that this sweep has found, which home will end in the order of their expiries. */
   private final List<HoldTerms> inTurn = new ArrayList<>();
@@ -90,6 +99,7 @@ public final class HoldSweeper {
     }
     escrow.resumeCommits(isCommitting);
     skippedAny = false;
+    costlyToCome.clear();
     ledger.holds().scanDue(nowMs, this::expire);
     claimInTurn();
     submitFollowing();
@@ -147,12 +157,34 @@ public final class HoldSweeper {
     // Totals that may come out short stay in the ledger as a waiting commit.
     skippedAny |=
         totals != null && (gathered != null || !hold.cost().covers(totals) || account.hasCredit());
-    if (!beginEnd(hold)) {
-      return;
-    } else if (gathered == null || totals != null) {
-      pipeline.submit(new Command.Review(position), new Expiry(position, false));
-    } else {
+    if (gathered == null || totals != null) {
+      review(hold);
+    } else if (beginEnd(hold)) {
       claimEnd(gathered, position);
+    }
+  }
+
+  private void review(HoldTerms hold) {
+    Position position = hold.position();
+    if (beginEnd(hold)) {
+      pipeline.submit(new Command.Review(position), new Expiry(position, false));
+    } else if (!expiring.contains(position)) {
+      costlyToCome
+          .computeIfAbsent(position.workspace(), _ -> new PriorityQueue<>(BY_EXPIRY))
+          .add(hold);
+    }
+  }
+
+  /** In place of one that has ended. */
+  private void reviewTheNextCostly(long workspace) {
+    Queue<HoldTerms> toCome = costlyToCome.get(workspace);
+    HoldTerms found = toCome == null ? null : toCome.poll();
+    HoldTerms hold = found == null ? null : ledger.holds().terms(found.position());
+    if (hold != null
+        && pipeline.owns(hold.position())
+        && !isCommitting.test(hold.position())
+        && !escrow.isUndecided(hold.position())) {
+      review(hold);
     }
   }
 
@@ -166,13 +198,11 @@ public final class HoldSweeper {
 
   /** The log keeps their order, and apply checks each one's turn again. */
   private void submitFollowing() {
-    following.sort(Comparator.comparingLong(HoldTerms::expiresAtMs));
+    following.sort(BY_EXPIRY);
     for (HoldTerms hold : following) {
       Position position = hold.position();
-      if (expiring.size() < node.expiringAtOnce()
-          && advancing.contains(position.workspace())
-          && beginEnd(hold)) {
-        pipeline.submit(new Command.Review(position), new Expiry(position, false));
+      if (expiring.size() < node.expiringAtOnce() && advancing.contains(position.workspace())) {
+        review(hold);
       }
     }
     following.clear();
@@ -181,7 +211,7 @@ public final class HoldSweeper {
 
   /** Oldest first, or those that home puts off could keep out the one that they wait for. */
   private void claimInTurn() {
-    inTurn.sort(Comparator.comparingLong(HoldTerms::expiresAtMs));
+    inTurn.sort(BY_EXPIRY);
     for (HoldTerms hold : inTurn) {
       if (hasRoomForClaims() && beginEnd(hold)) {
         claimEnd(ledger.accounts().get(hold.position(), hold.rank()), hold.position());
@@ -248,6 +278,9 @@ public final class HoldSweeper {
     @Override
     public void applied(Outcome outcome) {
       end();
+      if (outcome instanceof KeyRecord && !costlyToCome.isEmpty()) {
+        reviewTheNextCostly(position.workspace());
+      }
     }
 
     @Override
