@@ -174,6 +174,22 @@ def test_nobody_is_billed_while_the_application_is_down(
     assert bill_once_settled(cluster, workspace) == 0
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="Traefik cannot withdraw")
+def test_traefik_bills_nobody_if_the_application_stops_after_its_check(
+    cluster: Cluster, workspace: str
+) -> None:
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        with serving(Echo) as application:
+            gone = f"127.0.0.1:{closed.getsockname()[1]}"
+            health = f"127.0.0.1:{application.server_port}/health"
+            edits = {"10.0.1.1:8000": gone, f"{gone}/health": health}
+            with proxy("traefik.yaml", cluster, workspace, edits):
+                assert ask("ann").code == 502
+    if bill_once_settled(cluster, workspace):
+        pytest.fail("the request is billed")
+
+
 def test_nginx_withdraws_nothing_that_the_application_has_got(
     cluster: Cluster, workspace: str
 ) -> None:

@@ -10,7 +10,7 @@ import io.tallyhall.wire.RequestCodec;
 
 /**
  * A call that takes back the charge of a request that was not served: a finish-only charge, or the
- * refund that follows one that was allowed. Any node may repeat it at any time.
+ * refund that follows one that was allowed. Any node may repeat it at any time. Release 0.7.0 also stored records.
  *
  * @param takenAtMs by the clock of the node that took it
  */
@@ -24,6 +24,14 @@ record FollowUp(Request.Decide request, long takenAtMs) {
   FollowUp asRefund() {
     return new FollowUp(
         Request.Decide.refund(request.workspace(), request.key(), Amounts.NONE), takenAtMs);
+  }
+
+  /**
+   * Says how old the call is, so that the cluster tells if it may have forgotten the key. A record
+   * that 0.7.0 stored would otherwise be billed twice, and a charge would stay billed in silence.
+   */
+  Request.Decide dated() {
+    return request.op() == Op.REFUND ? request : request.firstSentAt(takenAtMs);
   }
 
   /** Only 0.7.0 reads the two flags: that the call may have been sent, and that it has no token. */
@@ -40,16 +48,6 @@ record FollowUp(Request.Decide request, long takenAtMs) {
     long takenAtMs = in.fixed64();
     var _ = in.bool();
     var _ = in.optional(ByteReader::string);
-    return new FollowUp(call.op() == Op.RECORD ? dated(call, takenAtMs) : call, takenAtMs);
-  }
-
-  /**
-   * Release 0.7.0 also stored records, with the cluster's time. One may have been billed already,
-   * so it says how old it is, and a cluster that has forgotten its key refuses it.
-   */
-  private static Request.Decide dated(Request.Decide record, long takenAtMs) {
-    return new Request.Decide(
-            Op.RECORD, record.workspace(), record.key(), record.amounts(), 0, false, takenAtMs)
-        .by(record.party());
+    return new FollowUp(call, takenAtMs);
   }
 }

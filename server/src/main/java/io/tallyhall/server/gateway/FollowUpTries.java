@@ -2,6 +2,7 @@ package io.tallyhall.server.gateway;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -21,9 +22,6 @@ final class FollowUpTries {
 
   /** Under way for one workspace. A refund is costly, and follows a slow spell. */
   static final int WINDOW = 64;
-
-  /** Well under the shortest retention, since a proxy may withdraw long after its charge. */
-  static final long SURELY_REMEMBERED_MS = 12 * 3_600_000;
 
   private final ClusterLink cluster;
   private final Backlog backlog;
@@ -67,7 +65,7 @@ final class FollowUpTries {
       senderEnded();
     } else {
       FollowUp call = line.remove();
-      send(call, call, () -> cluster.after(0, () -> sendNext(line)));
+      send(call, call, call.dated(), () -> cluster.after(0, () -> sendNext(line)));
     }
   }
 
@@ -75,32 +73,34 @@ final class FollowUpTries {
     return cluster.monotonicMs() < endsAtMs;
   }
 
-  private void send(FollowUp call, FollowUp step, Runnable then) {
+  private void send(FollowUp call, FollowUp step, Request.Decide request, Runnable then) {
     cluster.send(
-        step.request(),
+        request,
         this::isSending,
         answer -> {
-          if (answer.status() == Status.ALLOWED && !step.request().amounts().isZero()) {
-            send(call, step.asRefund(), then);
-            return;
+          if (answer.status() == Status.ALLOWED && !request.amounts().isZero()) {
+            send(call, step.asRefund(), step.asRefund().request(), then);
+          } else if (answer.status() == Status.TOO_OLD
+              && request.finishOnly()
+              && request.firstSentAtMs() != 0) {
+            backlog.abandon(step, "its key may have been charged and forgotten");
+            // This node's clock may be slow, and the charge still on its way.
+            send(call, step, step.request(), then);
           } else if (answer instanceof Answer.Retry) {
             left.putLast(call, step);
+            then.run();
           } else {
             left.remove(call);
             count(step, answer);
+            then.run();
           }
-          then.run();
         });
   }
 
   private void count(FollowUp step, Answer answer) {
     if (answer instanceof Answer.Refunded refund) {
       backlog.refunded.add(refund.replayed() ? 0 : 1);
-    } else if (answer.status() == Status.VOIDED
-        && System.currentTimeMillis() - step.takenAtMs() > SURELY_REMEMBERED_MS) {
-      backlog.abandon(step, "its key may have been charged and forgotten");
-    } else if (answer.status() == Status.TOO_OLD
-        || (answer.status() != Status.COMMITTED && step.request().op() != Op.CHARGE)) {
+    } else if (answer.status() != Status.COMMITTED && step.request().op() != Op.CHARGE) {
       backlog.abandon(step, "its answer is " + answer.status());
     }
   }

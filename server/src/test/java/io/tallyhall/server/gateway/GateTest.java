@@ -140,7 +140,9 @@ class GateTest {
 
     Decide refund = Decide.refund("acme", charge.key(), Amounts.NONE);
     assertThat(told).map(Answer::status).containsExactly(Status.UNKNOWN);
-    assertThat(sent).containsExactly(charge.asFinishOnly(), charge.asFinishOnly(), refund, refund);
+    assertThat(sent).hasSize(4).endsWith(refund, refund);
+    assertThat(sent.subList(0, 2))
+        .allMatch(call -> call.finishOnly() && call.key().equals(charge.key()));
     assertThat(backlog.refunded.sum()).isEqualTo(1);
   }
 
@@ -306,18 +308,18 @@ class GateTest {
   }
 
   @Test
-  void aCallThatMayHaveOutlastedItsKeyIsCounted() {
-    long oldMs = System.currentTimeMillis() - 2 * FollowUpTries.SURELY_REMEMBERED_MS;
-    backlog.addAtStop(new FollowUp(Decide.charge("acme", "old", ONE).asFinishOnly(), oldMs));
+  void aCallThatMayHaveOutlastedItsKeyIsCountedAndItsKeyClosed() {
+    backlog.addAtStop(new FollowUp(Decide.charge("acme", "old", ONE).asFinishOnly(), 1));
     backlog.addAtStop(FollowUp.withdrawing(Decide.charge("acme", "gone", ONE)).asRefund());
     withdraw("acme", "never charged");
     run(
         3,
         call ->
-            call.finishOnly()
+            call.finishOnly() && call.firstSentAtMs() != 1
                 ? new Answer.Closed(Status.VOIDED, false)
-                : new Answer.Refused(Status.NOT_FOUND, ""));
+                : new Answer.Refused(call.finishOnly() ? Status.TOO_OLD : Status.NOT_FOUND, ""));
 
+    assertThat(sent).contains(Decide.charge("acme", "old", ONE).asFinishOnly());
     assertThat(backlog.abandoned.sum()).isEqualTo(2);
     assertThat(backlog.calls()).isZero();
   }
