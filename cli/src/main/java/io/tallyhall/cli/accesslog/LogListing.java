@@ -68,7 +68,7 @@ public final class LogListing {
     }
     found.sort(
         Comparator.comparing((Found file) -> file.role == Role.CURRENT)
-            .thenComparing(Found::changedAtMs)
+            .thenComparingLong(Found::changedAtMs)
             .thenComparing(Found::path));
     return found;
   }

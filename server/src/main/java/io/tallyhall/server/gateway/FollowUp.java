@@ -10,7 +10,8 @@ import io.tallyhall.wire.RequestCodec;
 
 /**
  * A call that takes back the charge of a request that was not served: a finish-only charge, or the
- * refund that follows one that was allowed. Any node may repeat it at any time. Release 0.7.0 also stored records.
+ * refund that follows one that was allowed. Any node may repeat it at any time. Release 0.7.0 also
+ * stored records.
  *
  * @param takenAtMs by the clock of the node that took it
  */

@@ -169,11 +169,9 @@ public final class RateLimitHeaders {
           long left =
               denies ? Math.min(figures.left[i], amounts.value(meter) - 1) : figures.left[i];
           boolean isTie = left == least || Math.max(left, least) < amounts.value(meter);
-          if (limit.meter().equals(amounts.meter(meter))
-              && (tightest == null
-                  || (isTie && wholeAtMs(limit) != wholeAtMs(tightest)
-                      ? wholeAtMs(limit) > wholeAtMs(tightest)
-                      : left < least))) {
+          int order = tightest == null ? 0 : Long.compare(wholeAtMs(limit), wholeAtMs(tightest));
+          boolean isTighter = (isTie && order != 0) ? order > 0 : left < least;
+          if (isTighter && limit.meter().equals(amounts.meter(meter))) {
             tightest = limit;
             least = left;
           }
