@@ -10,6 +10,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.RoomAhead;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -327,6 +328,7 @@ public final class DenialWaits {
           if (page.next() != null && found.size() < MOST_HOLDS) {
             readHolds(reader, workspace, page.next(), found, done);
           } else {
+            found.sort(Comparator.comparingLong(Answer.OpenHold::expiresAtMs));
             done.complete(found);
           }
         });

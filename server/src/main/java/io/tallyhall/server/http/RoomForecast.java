@@ -49,7 +49,11 @@ record RoomForecast(
     return missing(limit) <= limit.held() || narrowed.contains(limit.name());
   }
 
-  /** Or {@link Answer#NEVER}. {@code holds} may be only some of the open ones. */
+  /**
+   * Or {@link Answer#NEVER}. {@code holds} are in the order of their expiry, and may be only some
+   * of the open ones. A storm asks this for every denial, so it reads no more of them than it
+   * needs.
+   */
   long fitsAtMs(List<Answer.OpenHold> holds, long nowMs) {
     Map<String, Long> fitsFromMs = new HashMap<>();
     usage.forEach(row -> fitsFromMs.put(row.name(), fitsFromMs(row, holds, nowMs)));
@@ -88,24 +92,23 @@ record RoomForecast(
           ? Answer.NEVER
           : Math.max(nowMs + 1, leftAtMs);
     }
-    boolean areEnough =
-        missing(limit) <= limit.held()
-            || missing(limit)
-                <= holdsOn(limit, holds).stream()
-                    .mapToDouble(hold -> hold.amounts().get(limit.meter()))
-                    .sum();
-    return mayHoldsHelp(limit) && areEnough
+    return mayHoldsHelp(limit) && (missing(limit) <= limit.held() || freeEnough(limit, holds))
         ? Math.min(limit.periodEndMs(), freedAtMs(limit, missing(limit), holds, nowMs))
         : limit.periodEndMs();
   }
 
-  /** Those that may take its room, in the order of their expiry. */
-  private List<Answer.OpenHold> holdsOn(LimitUsage limit, List<Answer.OpenHold> holds) {
-    return holds.stream()
-        .filter(hold -> narrowed.contains(limit.name()) || isInThePeriod(hold, limit))
-        .filter(hold -> hold.amounts().get(limit.meter()) > 0)
-        .sorted(Comparator.comparingLong(Answer.OpenHold::expiresAtMs))
-        .toList();
+  private boolean freeEnough(LimitUsage limit, List<Answer.OpenHold> holds) {
+    long missing = missing(limit);
+    for (int i = 0; i < holds.size() && missing > 0; i++) {
+      missing -= roomTaken(holds.get(i), limit);
+    }
+    return missing <= 0;
+  }
+
+  private long roomTaken(Answer.OpenHold hold, LimitUsage limit) {
+    return narrowed.contains(limit.name()) || isInThePeriod(hold, limit)
+        ? hold.amounts().get(limit.meter())
+        : 0;
   }
 
   private static boolean isInThePeriod(Answer.OpenHold hold, LimitUsage limit) {
@@ -115,12 +118,14 @@ record RoomForecast(
 
   /** If the holds that were read do not free enough, their last expiry stands for the rest. */
   private long freedAtMs(LimitUsage limit, long needed, List<Answer.OpenHold> holds, long nowMs) {
-    List<Answer.OpenHold> inTheWay = holdsOn(limit, holds);
     long atMs = nowMs;
     long missing = needed;
-    for (int i = 0; i < inTheWay.size() && missing > 0; i++) {
-      missing -= inTheWay.get(i).amounts().get(limit.meter());
-      atMs = inTheWay.get(i).expiresAtMs() + EXPIRY_SLACK_MS;
+    for (int i = 0; i < holds.size() && missing > 0; i++) {
+      long taken = roomTaken(holds.get(i), limit);
+      if (taken > 0) {
+        missing -= taken;
+        atMs = holds.get(i).expiresAtMs() + EXPIRY_SLACK_MS;
+      }
     }
     return atMs;
   }
