@@ -1,0 +1,60 @@
+# One workspace's work in one log entry
+
+## The problem
+
+A replica applies an entry on its decision thread, and all its other workspaces wait. A model that grew one workspace on real nodes of 0.7.0 found these waits:
+
+| The workspace had | The event | A neighbour waited | Now |
+|---|---|--:|--:|
+| 1,000 new anchors | Its month ended | 11.9 s | 0.5 s |
+| 4,000 grants with a hold each | All were committed | 1.8 s | 0.3 s |
+| 4,000 spent top-ups | It was deleted | 1.5 s | 0.01 s |
+
+Each figure is from one run, and the new ones are from a machine that was far overloaded.
+
+## Counting
+
+Allocated bytes miss loops that allocate nothing, and vary with the compiler. `Steps` loads copies of the classes that count each call and jump, so the product has no counter. A step took about 5 ns here. It misses loops inside the JDK, such as `indexOf`.
+Running each kind of workspace at two sizes found two more cases, which nobody had reported:
+
+- With 60 limits by the minute that roll over and have alerts, an idle hour took 3,500 million steps in one entry, for a leader and a follower together. Each of 2,400 opened periods reviewed all alerts, and a review was quadratic. It now takes 41 million, beside 1,000 deleted limits.
+- After 800 new anchors, each call of a subject walked the chain of all its former counters.
+
+## What changed
+
+**The same result in less work,** for every format.
+
+- `Settlement` gave every earlier debt another turn after each period. It now does so only after room has come free.
+- Publishing looked each period up four times. Ending all credit closed a span for each grant. Folding removed sources one by one.
+- A period that is not current walks only the sources that it can reach.
+- The grants that one hold frees share a `PaymentQueue`.
+- Looking ahead for `Retry-After` ended every hold on a copy of the wallet. Beyond 100,000 visits it now names the next event instead.
+
+**From format 8,** since these change what an entry does.
+
+- All replaced periods that end before the next event of a source end in one step. That moves no amount, but it begins fewer versions of the limit set.
+- `Allowance` counts what each workspace has visited in the entry. Beyond 100,000, its calls on a wallet come out as they do when they must wait for an event, and are logged again. Changes have an allowance of their own, or a flood of overage would keep out the top-up that ends it.
+- A lifetime limit keeps 1,000 old spent credits for a raise to give back. It had kept all of them.
+
+## Options
+
+- **Weighing steps on the leader** needs no new format. But an entry's steps keep their order, so the neighbours in that range would still wait behind all the heavy ones. Claims also arrive in batches that the leader does not divide.
+- **Refusing a workspace's 101st running period** would break a job that works today, and would not help the workspaces that have more already.
+- **Only the allowance,** without ending replaced periods together, would by estimate take 800 entries and 16 s for 8,192 of them.
+- **Refusing a wallet's 20,000th grant.** Plain grants stay known for 40 periods, so 500 a day would meet that bound.
+- **An allowance of 200,000** gave entries of up to 35 million steps for two replicas. Halving it let fewer expiries into an entry than a sweep had submitted, and 30,000 of them took 58 s. So the sweeper now goes on from one to the next with no new sweep.
+
+## Checks
+
+- The old wallet and the new one wrote the same bytes after every step of 22,000 random histories of 120 steps.
+- 217,027 entries that 0.7.0 had applied in its range tests, and in random histories with extreme amounts, gave the same images on the new code.
+- With an allowance of three calls, 515 tests of races, order and the reference passed. The two that failed count entries.
+
+## What remains
+
+`BoundedEntriesTest` has a test that is expected to fail for each of the first two.
+
+- One call still visits every grant, so ending a hold on each of 4,000 grants takes 8 s in all, and 40 times as long as with 400. Running sums and an index of payments would end that. Each would be one more thing that must agree with format 7 to the byte.
+- One release can be quadratic by itself, if its credit has ended and thousands of later top-ups have paid for thousands of spans of earlier overage. 400 of each take about a million steps.
+- One call's work is bounded only by the workspace's share of the heap. A new anchor beside 800 replaced limits takes 4 million steps.
+- The simulation's workspaces are too small to spend an allowance.
