@@ -12,7 +12,7 @@ public record PurgedSpan(long fromMs, long throughMs) {
 
   public static PurgedSpan read(ByteReader in) {
     var span = new PurgedSpan(in.varint(), in.varint());
-    if (span.fromMs < 0 || span.fromMs > span.throughMs) {
+    if (span.fromMs > span.throughMs) {
       throw new MalformedException("a span of purged periods ends before it begins");
     }
     return span;

@@ -55,7 +55,8 @@ public final class PurgedPeriods implements LedgerPart<PurgedPeriods> {
 
   void add(PurgedSpan span) {
     List<PurgedSpan> all = new ArrayList<>(spans);
-    all.add(span);
+    // A period of many years may have ended before 1970, and release 0.7.0 reads no such span.
+    all.add(new PurgedSpan(Math.max(0, span.fromMs()), Math.max(0, span.throughMs())));
     all.sort(Comparator.comparingLong(PurgedSpan::fromMs));
     while (all.size() > 1) {
       int nearest =

@@ -3,10 +3,23 @@ package io.tallyhall.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.PurgedSpan;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class PurgedPeriodsTest {
+  @Test
+  void aSpanThatRelease07StoredFromBefore1970IsRead() {
+    ByteWriter stored = new ByteWriter();
+    new PurgedSpan(-5, 9).write(stored);
+    var purged = new PurgedPeriods();
+
+    purged.add(PurgedSpan.read(new ByteReader(stored.toArray())));
+
+    assertThat(purged.spans()).containsExactly(new PurgedSpan(0, 9));
+  }
+
   @Test
   void itStaysBoundedAndForgetsNoEnd() {
     var purged = new PurgedPeriods();

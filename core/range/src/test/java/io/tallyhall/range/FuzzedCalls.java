@@ -122,6 +122,10 @@ final class FuzzedCalls {
             List.of(this::charge, this::read, this::read, this::resize));
   }
 
+  boolean hasExtremes() {
+    return extremePercent > 0;
+  }
+
   /** A PUT of each of its limits, in a new order each time. */
   List<Request> signUp() {
     dice.shuffle(names);
@@ -168,8 +172,8 @@ final class FuzzedCalls {
 
   /** The same call under many keys, and then perhaps one more call on each of them. */
   List<List<Request>> flood() {
-    int count = dice.pick(100, 600, extremePercent > 0 ? 4_200 : 100);
-    Amounts amounts = Amounts.of("t", extremePercent > 0 ? MAX_AMOUNT : 1);
+    int count = dice.pick(100, 600, hasExtremes() ? 4_200 : 100);
+    Amounts amounts = Amounts.of("t", hasExtremes() ? MAX_AMOUNT : 1);
     Party party = party();
     long ttlMs = ttlMs();
     int kind = dice.below(4);

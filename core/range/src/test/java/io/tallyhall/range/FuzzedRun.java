@@ -1,33 +1,24 @@
 package io.tallyhall.range;
 
-import static io.tallyhall.api.Rules.MAX_AMOUNT;
 import static io.tallyhall.range.PlansTest.HOUR_MS;
 import static io.tallyhall.range.Rig.SHOP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
-import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.steps.Steps;
-import io.tallyhall.wire.AnswerCodec;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** One seed of {@link CallFuzzTest}: random calls on a rig, between faults and leaps of time. */
 final class FuzzedRun {
@@ -42,13 +33,14 @@ final class FuzzedRun {
 
   private final Dice dice;
   private final FuzzedCalls calls;
-  private final Map<String, Set<Amounts>> askedByKey = new HashMap<>();
+  private final AnswerLaws laws = new AnswerLaws();
   private Rig rig = newRig();
-  private int largeEventsLeft = 2;
+  private int largeEventsLeft;
 
   FuzzedRun(long seed) {
     dice = new Dice(seed);
     calls = new FuzzedCalls(dice, () -> rig.millis());
+    largeEventsLeft = dice.chance(Integer.getInteger("fuzzLargePercent", 50)) ? 2 : 0;
   }
 
   private static Rig newRig() {
@@ -72,11 +64,14 @@ final class FuzzedRun {
                 this::callsAtOnce,
                 this::callsThroughAFault,
                 this::expireRecords,
+                this::upgrade,
                 rarely(this::restore),
                 rarely(this::purge),
                 rarely(this::flood),
                 rarely(this::habit)),
             List.of(this::callsAtOnce));
+    // Entries of format 7 keep its faults with extreme amounts.
+    rig.clusterFormat = !calls.hasExtremes() && dice.chance(30) ? 7 : rig.clusterFormat;
     IntStream.range(0, 3).forEach(_ -> decide(calls.putPlan()));
     calls.signUp().forEach(this::decide);
     if (dice.chance(50)) {
@@ -172,9 +167,18 @@ final class FuzzedRun {
       leap();
     }
     pass(dice.pick(20, 700, 3_000));
-    range.frozen = false;
-    rig.delivers = _ -> true;
+    endFaults();
     decide(requests);
+  }
+
+  private void endFaults() {
+    rig.ranges.forEach(range -> range.frozen = false);
+    rig.delivers = _ -> true;
+  }
+
+  private void upgrade() {
+    tell("the cluster is in format 8");
+    rig.clusterFormat = 8;
   }
 
   /** The store may keep a record for any time beyond the retention. */
@@ -211,15 +215,33 @@ final class FuzzedRun {
   }
 
   private void purge() {
-    decide(WorkspaceChange.delete(SHOP, true, 0));
+    Request deletion = WorkspaceChange.delete(SHOP, true, 0);
+    if (dice.chance(70)) {
+      decide(deletion);
+    } else {
+      someCalls().forEach(this::send);
+      send(deletion);
+      tell("the workspace is purged beside other calls");
+      IntStream.range(0, 1 + dice.below(4)).forEach(_ -> rig.step());
+    }
+    Rig.Range away = rig.ranges.size() > 1 && dice.chance(50) ? rig.ranges.getLast() : null;
+    if (away != null) {
+      tell("the last range hears nothing of the purge's stages, and still gets calls");
+      rig.delivers = mail -> !away.bounds.contains(mail.to());
+      away.frozen = dice.chance(50);
+    }
     for (int hours : List.of(12, 11, 3, 12, 12, 2, 1)) {
       leapBy(hours * HOUR_MS);
       pass(100);
       if (dice.chance(20)) {
-        decide(calls.onAnOldKey());
+        send(calls.onAnOldKey());
       }
     }
-    calls.signUp().forEach(this::decide);
+    List<Request> signUp = calls.signUp();
+    signUp.stream().limit(dice.below(2)).forEach(this::send);
+    pass(40);
+    endFaults();
+    signUp.forEach(this::decide);
     IntStream.range(0, 8).forEach(_ -> decide(calls.onAnOldKey()));
   }
 
@@ -265,7 +287,7 @@ final class FuzzedRun {
           if (i < 5) {
             tell(requests.get(i), answer);
           }
-          check(requests.get(i), answer);
+          laws.check(requests.get(i), answer, rig.millis());
         }
       }
       if (open.isEmpty()) {
@@ -281,30 +303,8 @@ final class FuzzedRun {
   }
 
   private List<Answer> send(Request request) {
-    if (request instanceof Request.Decide call && call.op().takesBudget()) {
-      askedByKey.computeIfAbsent(call.key(), _ -> new HashSet<>()).add(call.amounts());
-    }
+    laws.noteSent(request, rig.millis());
     return rig.send(request);
-  }
-
-  private void check(Request request, Answer answer) {
-    ByteWriter sent = new ByteWriter();
-    AnswerCodec.write(answer, sent);
-    AnswerCodec.read(new ByteReader(sent.toArray()));
-    if (answer instanceof Answer.Usage usage) {
-      usage.limits().forEach(FuzzedRun::check);
-    } else if (answer instanceof Answer.Found found && found.decision() != Status.VOIDED) {
-      assertThat(askedByKey.get(((Request.Decide) request).key())).contains(found.amounts());
-    }
-  }
-
-  private static void check(LimitUsage row) {
-    assertThat(LongStream.of(row.limit(), row.used(), row.held(), row.overage(), row.refunded()))
-        .as("%s", row)
-        .allMatch(amount -> amount >= 0 && amount <= MAX_AMOUNT);
-    assertThat(row.used() + (row.soft() ? 0 : row.held()))
-        .as("%s", row)
-        .isLessThanOrEqualTo(row.window() == null ? row.limit() : Long.MAX_VALUE);
   }
 
   private void assertReplicasAgree() {

@@ -13,12 +13,15 @@ import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.ReadFeed;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -149,6 +152,23 @@ class PurgedKeysTest {
     passHours(3);
 
     assertThat(((Answer.Allowed) rig.charge(key, 5)).replayed()).isTrue();
+  }
+
+  @Test
+  void aPurgeOfPeriodsThatEndedBefore1970LeavesAnImageThatCanBeRead() {
+    rig.zones = ZoneId::of;
+    LimitSpec ages =
+        LimitSpec.of("tokens", PeriodKind.YEAR)
+            .withEvery(1_000)
+            .withPer(Per.SUBJECT)
+            .withCalendar("Europe/Paris", rig.millis() + HOUR_MS);
+    decide(new Request.PutLimit(SHOP, "users", ages, 1, null, 0));
+    decide(new ReadSubject(SHOP, Party.of("ann"), null));
+    purge();
+
+    rig.ranges.forEach(range -> range.changeLeader(true));
+
+    assertThat(rig.put("tokens", 1).status()).isEqualTo(Status.OK);
   }
 
   private String key() {
