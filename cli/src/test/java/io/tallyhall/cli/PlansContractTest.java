@@ -22,9 +22,8 @@ class PlansContractTest {
 
   PlansContractTest(ProcessCluster cluster) {
     http = cluster.http(2);
-    http.send("PUT", plan, LIMITS.formatted(100))
-        .expect(200, "ok")
-        .with("/limits/each/per", "'subject'");
+    http.send("PUT", plan, LIMITS.formatted(100)).expect(200, "ok");
+    http.get(plan).with("/limits/each/per", "'subject'");
     http.send("PUT", workspace, "{'plan':'%s'}".formatted(name))
         .expect(200, "ok")
         .with("/version", "1");
@@ -100,7 +99,8 @@ class PlansContractTest {
 
     String ofPlan = "{%s'limits':{'t':" + limit + "}}";
     http.send("PUT", plan, ofPlan.formatted("'itemise':true,", full)).expect(200, "ok");
-    http.send("PUT", plan, ofPlan.formatted("", ""))
+    http.send("PUT", plan, ofPlan.formatted("", "")).expect(200, "ok");
+    http.get(plan)
         .with("/itemise", "true")
         .with("/limits/t/rollover", "7")
         .with("/limits/t/soft", "true");

@@ -42,6 +42,9 @@ public final class PlansCommand {
     @Override
     void show(JsonNode answer, PrintWriter out) {
       print(out, List.of(answer));
+      if (!answer.has("limits")) {
+        return;
+      }
       out.println();
       List<JsonNode> limits =
           answer
