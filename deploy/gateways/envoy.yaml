@@ -19,7 +19,7 @@ static_resources:
                       path: /var/log/envoy/tallyhall.log
                       log_format:
                         json_format:
-                          time: "%START_TIME%"
+                          time: "%EMIT_TIME%"
                           workspace: acme
                           refund: "%REQ(tallyhall-key)%"
                   # It bills the amount that your application gives in the header Tallyhall-Tokens.
@@ -31,7 +31,7 @@ static_resources:
                         json_format:
                           # Not x-request-id or STREAM_ID, which a user may choose.
                           id: "%UNIQUE_ID%"
-                          time: "%START_TIME%"
+                          time: "%EMIT_TIME%"
                           workspace: acme
                           subject: "%DYNAMIC_METADATA(envoy.filters.http.jwt_authn:user:sub)%"
                           amounts: { tokens: "%RESP(tallyhall-tokens)%" }
