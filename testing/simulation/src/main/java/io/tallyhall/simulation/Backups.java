@@ -67,7 +67,7 @@ final class Backups {
 
   /** On a healed cluster a backup must finish, whatever earlier runs left in the folder. */
   void runOnceHealed() {
-    if (taken && (job.save().isEmpty() || random.chance(0.4))) {
+    if (taken && (!job.holdsOneOfThisCluster() || random.chance(0.4))) {
       progress.demandCommand(job::run, job::failure, true);
       job.save().ifPresent(this::offer);
     }

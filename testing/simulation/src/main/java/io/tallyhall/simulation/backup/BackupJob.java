@@ -137,6 +137,11 @@ public final class BackupJob {
         : Optional.empty();
   }
 
+  /** An adoption makes another cluster, whose first run takes an empty folder. */
+  public boolean holdsOneOfThisCluster() {
+    return holdsABackup() && adoptionsBeforeFolder == cluster.adoptions();
+  }
+
   /** Why the last run did not finish, if it did not. */
   public String failure() {
     return failure;
