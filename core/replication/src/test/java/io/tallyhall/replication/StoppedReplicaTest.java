@@ -53,6 +53,27 @@ class StoppedReplicaTest {
     assertThat(cluster.founders()).allMatch(node -> node.host().stops().isEmpty());
   }
 
+  /** The first restart's leader logs an entry that its followers, left behind, do not take. */
+  @Test
+  void nodesWhoseStoppedReplicasWereLeftBehindBecomeReadyAfterEachPowerCut() {
+    cluster.add(1, 20);
+    var leader = cluster.leaderOf(POISON).orElseThrow();
+    poisonAll(POISON);
+    for (long key = OTHERS; key < OTHERS + 1_000; key++) {
+      leader.add(key);
+    }
+    cluster.run(3_000);
+
+    for (int cut = 0; cut < 3; cut++) {
+      cluster.founders().forEach(TestNode::cutPower);
+      cluster.founders().forEach(TestNode::start);
+      cluster.await(
+          "every node is ready",
+          () -> cluster.founders().stream().allMatch(node -> node.host().isCaughtUp()));
+      cluster.run(3_000);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aReplicaThatAloneThrowsIsRebuiltFromItsPeers(int faulty) {
