@@ -27,7 +27,7 @@ Running each kind of workspace at two sizes found two more cases, which nobody h
 - `Settlement` gave every earlier debt another turn after each period. It now does so only after room has come free.
 - Publishing looked each period up four times. Ending all credit closed a span for each grant. Folding removed sources one by one.
 - A period that is not current walks only the sources that it can reach.
-- The grants that one hold frees share a `PaymentQueue`.
+- The grants that one hold frees share a `PaymentQueue`. Each had visited all later spans.
 - Looking ahead for `Retry-After` ended every hold on a copy of the wallet. Beyond 100,000 visits it now names the next event instead.
 
 **From format 8,** since these change what an entry does.
@@ -42,11 +42,11 @@ Running each kind of workspace at two sizes found two more cases, which nobody h
 - **Refusing a workspace's 101st running period** would break a job that works today, and would not help the workspaces that have more already.
 - **Only the allowance,** without ending replaced periods together, would by estimate take 800 entries and 16 s for 8,192 of them.
 - **Refusing a wallet's 20,000th grant.** Plain grants stay known for 40 periods, so 500 a day would meet that bound.
-- **An allowance of 200,000** gave entries of up to 35 million steps for two replicas. Halving it let fewer expiries into an entry than a sweep had submitted, and 30,000 of them took 58 s. So the sweeper now goes on from one to the next with no new sweep.
+- **An allowance of 200,000** gave entries of up to 35 million steps for two replicas. Halving it let fewer expiries into an entry than a sweep had submitted, and 30,000 of them took 58 s. So the sweeper now goes on from one to the next with no new sweep. They then took 32 s, and 78 s on 0.7.0, on a machine whose load varied.
 
 ## Checks
 
-- The old wallet and the new one wrote the same bytes after every step of 22,000 random histories of 120 steps.
+- The old wallet and the new one wrote the same bytes after every step of 27,000 random histories of 120 steps.
 - 217,027 entries that 0.7.0 had applied in its range tests, and in random histories with extreme amounts, gave the same images on the new code.
 - With an allowance of three calls, 515 tests of races, order and the reference passed. The two that failed count entries.
 
@@ -55,6 +55,6 @@ Running each kind of workspace at two sizes found two more cases, which nobody h
 `BoundedEntriesTest` has a test that is expected to fail for each of the first two.
 
 - One call still visits every grant, so ending a hold on each of 4,000 grants takes 8 s in all, and 40 times as long as with 400. Running sums and an index of payments would end that. Each would be one more thing that must agree with format 7 to the byte.
-- One release can be quadratic by itself, if its credit has ended and thousands of later top-ups have paid for thousands of spans of earlier overage. 400 of each take about a million steps.
+- One release can be quadratic by itself, if it frees credit that has ended, beside thousands of later top-ups. That takes a hold on hundreds of such credits, or top-ups that paid for earlier overage. With 400 of those it takes about a million steps.
 - One call's work is bounded only by the workspace's share of the heap. A new anchor beside 800 replaced limits takes 4 million steps.
 - The simulation's workspaces are too small to spend an allowance.

@@ -101,6 +101,24 @@ class BoundedEntriesTest {
   }
 
   @Test
+  void soDoesTheReleaseOfAHoldOnManyOfThem() {
+    Steps.counting(
+        () ->
+            assertAboutLinear(
+                60,
+                topUps -> {
+                  Rig rig = new Rig();
+                  rig.ask(put(LIFETIME, 0));
+                  IntStream.range(0, topUps).forEach(i -> topUp(rig, "held" + i, 100));
+                  rig.reserve("hold", 100L * topUps, 3_600_000);
+                  spendTopUps(rig, 0, topUps);
+                  long steps = Steps.of(() -> rig.ask(Decide.release(SHOP, "hold")));
+                  assertThat(rig.usage().remaining()).isEqualTo(100L * topUps);
+                  return steps;
+                }));
+  }
+
+  @Test
   void soDoesTheReleaseOfAHoldWhoseCreditWasTakenBackMeanwhile() {
     Steps.counting(
         () ->

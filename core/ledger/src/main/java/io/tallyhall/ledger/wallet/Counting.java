@@ -1,6 +1,8 @@
 package io.tallyhall.ledger.wallet;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.stream.Stream;
 
@@ -66,15 +68,10 @@ record Counting(Books books, long nextSpan) {
     freed.forEach(span::giveBack);
     List<Span> all = span.tab.spans;
     List<Span> later = all.subList(all.indexOf(span) + 1, all.size());
-    for (Source source : freed.sources()) {
-      long leftBefore = source.left - freed.of(source);
-      if (!source.isSize()) {
-        new Relief(source, freed.of(source), later).apply();
-      }
-      if (source.isTakenBack()) {
-        source.takenBack += source.left - leftBefore;
-      }
-    }
+    Map<Source, Long> leftBefore = new LinkedHashMap<>();
+    freed.only(Source::isTakenBack).forEach((it, part) -> leftBefore.put(it, it.left - part));
+    Relief.applyAll(freed.only(source -> !source.isSize()), later);
+    leftBefore.forEach((grant, before) -> grant.takenBack += grant.left - before);
   }
 
   void refund(Tab tab, long keysSpan, long amount) {

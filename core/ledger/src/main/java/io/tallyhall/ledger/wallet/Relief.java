@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Lets a source that has come free pay in place of live ones that come after it, the last first.
@@ -17,24 +18,38 @@ record Relief(Source source, long amount, List<Span> spans) {
 
   /** What it frees goes on to relieve others. */
   void apply() {
-    if (amount <= 0) {
-      return;
+    if (amount > 0) {
+      List<Span> unable = new ArrayList<>();
+      applyInTurn(takeOver(unable), unable, Relief::applyAsAChain);
     }
-    List<Span> unable = new ArrayList<>();
-    PaymentQueue ofUnable = null;
-    for (Relief freed : takeOver(unable)) {
-      if (freed.spans.isEmpty()) {
+  }
+
+  /** For each of the sources that one hold has freed. */
+  static void applyAll(Parts freed, List<Span> spans) {
+    List<Relief> reliefs = new ArrayList<>();
+    freed.forEach((source, amount) -> reliefs.add(new Relief(source, amount, spans)));
+    applyInTurn(reliefs, spans, Relief::apply);
+  }
+
+  /** Each has all those spans, or the last of them. */
+  private static void applyInTurn(List<Relief> reliefs, List<Span> all, Consumer<Relief> alone) {
+    PaymentQueue shared = null;
+    for (Relief relief : reliefs) {
+      if (relief.spans.isEmpty()) {
         continue;
       }
-      if (freed.spans.size() == unable.size()
-          && freed.source.fromSpan <= unable.getFirst().number) {
-        ofUnable = ofUnable == null ? new PaymentQueue(unable) : ofUnable;
-        ofUnable.relieveBy(freed.source, freed.amount);
+      if (reliefs.size() > 1 && relief.spans.size() == all.size() && relief.isOfUseToAll()) {
+        shared = shared == null ? new PaymentQueue(all) : shared;
+        shared.relieveBy(relief.source, relief.amount);
       } else {
-        ofUnable = null;
-        freed.applyAsAChain();
+        shared = null;
+        alone.accept(relief);
       }
     }
+  }
+
+  private boolean isOfUseToAll() {
+    return source.isLive() && source.fromSpan <= spans.getFirst().number;
   }
 
   /** It may be too long for the stack. */
