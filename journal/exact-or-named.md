@@ -31,6 +31,7 @@ They are made for each name of a limit. The numbers are from `RestoredCustomersT
 | None, so only work may have come | | 384 |
 
 None of the 2,273 differed from its lost cluster in any row, balance, key, line item or alert.
+Nor did any of 1,402 out of 3,000 on seeds 8000 to 8119, where half the customers logged no hold that billed nothing, or any of 146 out of 1,500 busy ones.
 
 ## What went with the search
 
