@@ -13,7 +13,6 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Party;
-import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
@@ -266,10 +265,10 @@ class RestoreTargetTest {
   @ValueSource(booleans = {false, true})
   void anAccountThatIsLargerThanALogEntryArrivesThoughItsRangeSplits(boolean splits)
       throws IOException {
-    LimitSpec perUser = LimitSpec.of(METER, PeriodKind.MONTH).withPer(Per.SUBJECT);
+    LimitSpec monthly = LimitSpec.of(METER, PeriodKind.MONTH);
     List<PlanLimit> limits =
         IntStream.range(0, 63)
-            .mapToObj(i -> new PlanLimit("model-%058d".formatted(i), perUser, 9))
+            .mapToObj(i -> new PlanLimit("model-%058d".formatted(i), monthly, 9))
             .toList();
     rig.source.ask(PlanChange.put(new Plan("pro", limits, false, 0), false, 0));
     for (int i = 1; i <= 45; i++) {
