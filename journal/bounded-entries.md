@@ -34,13 +34,13 @@ Running each kind of workspace at two sizes found two more cases, which nobody h
 
 - All replaced periods that end before the next event of a source end in one step. That moves no amount, but it begins fewer versions of the limit set.
 - `Allowance` counts what each workspace has visited in the entry. Beyond 100,000, its calls on a wallet come out as they do when they must wait for an event, and are logged again. Changes have an allowance of their own, or a flood of overage would keep out the top-up that ends it.
-- A lifetime limit keeps 1,000 old spent credits for a raise to give back. It had kept all of them.
 
 ## Options
 
 - **Weighing steps on the leader** needs no new format. But an entry's steps keep their order, so the neighbours in that range would still wait behind all the heavy ones. Claims also arrive in batches that the leader does not divide.
 - **Refusing a workspace's 101st running period** would break a job that works today, and would not help the workspaces that have more already.
 - **Only the allowance,** without ending replaced periods together, would by estimate take 800 entries and 16 s for 8,192 of them.
+- **Letting a lifetime limit forget its oldest spent credits** was built, and taken out again. A resend of such a grant would be granted twice, and a raise would give back less. So that wallet still grows with each top-up, until its share of the heap refuses the next.
 - **Refusing a wallet's 20,000th grant.** Plain grants stay known for 40 periods, so 500 a day would meet that bound.
 - **An allowance of 200,000** gave entries of up to 35 million steps for two replicas. Halving it let fewer expiries into an entry than a sweep had submitted, and 30,000 of them took 58 s. So the sweeper now goes on from one to the next with no new sweep. They then took 32 s, and 78 s on 0.7.0, on a machine whose load varied.
 

@@ -34,8 +34,7 @@ record WalletChanges(Ledger ledger, Account home) {
           counted
               .rounds()
               .forEach(it -> opener().noteCount(it.budget(), it.round(), counted.latestMs()));
-      case WalletCommand.Fold fold ->
-          keepers().forEach(keeper -> keeper.fold(fold.oldestKeyMs(), ledger.usesFormat8()));
+      case WalletCommand.Fold fold -> keepers().forEach(keeper -> keeper.fold(fold.oldestKeyMs()));
     }
     return Outcome.Plain.DONE;
   }

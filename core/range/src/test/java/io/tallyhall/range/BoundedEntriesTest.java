@@ -245,21 +245,18 @@ class BoundedEntriesTest {
   }
 
   @Test
-  void aLifetimeLimitForgetsItsOldestSpentCredits() {
+  void aLifetimeLimitKeepsEverySpentTopUpAndRefusesMoreAtItsShareOfTheHeap() {
     Rig rig = new Rig();
     rig.ask(put(LIFETIME, 0));
-    List<Long> grantsKnown = new ArrayList<>();
-    for (int round = 0; round < 2; round++) {
-      spendTopUps(rig, 2_100 * round, round == 0 ? 2_100 : 100);
-      rig.skipTo(rig.millis() + 3 * DAY_MS);
-      spendTopUps(rig, 5_000 + round, 1);
-      grantsKnown.add(home(rig).footprint().grants());
-    }
-    assertThat(grantsKnown.getLast()).isEqualTo(grantsKnown.getFirst()).isLessThan(2_010);
+    spendTopUps(rig, 0, 2_100);
+    rig.skipTo(rig.millis() + 3 * DAY_MS);
+    spendTopUps(rig, 2_100, 2);
+    assertThat(home(rig).footprint().grants()).isEqualTo(2_102);
 
-    // A raise gives back the latest credits, and its rest is free as size.
-    rig.ask(put(LIFETIME, 150_000));
-    assertThat(rig.usage().remaining()).isEqualTo(150_000);
+    rig.budgetBytes = rig.usedBytes();
+    assertThat(rig.ask(new Request.Grant(SHOP, "tokens", "new", 100, Answer.NEVER)).status())
+        .isEqualTo(Status.BUSY);
+    assertThat(rig.usage().remaining()).isZero();
     rig.assertSound();
   }
 

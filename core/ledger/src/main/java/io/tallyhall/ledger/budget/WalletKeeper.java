@@ -149,10 +149,7 @@ public final class WalletKeeper {
   }
 
   /** Sums up the spans of keys from before that instant. */
-  public void fold(long oldestKeyMs, boolean forgetsOldCredits) {
-    if (forgetsOldCredits) {
-      wallet.forgetOldCredits(oldestKeyMs);
-    }
+  public void fold(long oldestKeyMs) {
     Limit live = heir();
     List<Period> stored = live == null ? List.of() : home.periods(live.id()).periods();
     wallet.fold(oldestKeyMs, stored.isEmpty() ? 0 : stored.getFirst().startMs());

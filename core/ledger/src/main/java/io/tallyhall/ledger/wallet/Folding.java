@@ -1,11 +1,9 @@
 package io.tallyhall.ledger.wallet;
 
-import io.tallyhall.api.Answer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -14,36 +12,9 @@ record Folding(Books books) {
   /** Of grants that can pay nothing more, so that a resend of one still replays. */
   static final int REMEMBERED_KEYS = 1_000;
 
-  private static final int RETURNABLE_CREDITS = 1_000;
-
   void fold(long oldestKeysSpan, long oldestPeriodMs) {
     books.tabs.forEach(tab -> fold(tab, oldestKeysSpan));
     dropSources(oldestPeriodMs);
-  }
-
-  /**
-   * A period that never ends would keep every credit that it has spent, for a raise to give back.
-   * This leaves it the latest, and a raise beyond those stays free as size.
-   */
-  void forgetOldCredits(long oldestKeysSpan) {
-    for (Tab tab : books.tabs) {
-      if (tab.key.periodEndMs() == Answer.NEVER && beginsWithAnOldSpan(tab, oldestKeysSpan)) {
-        fold(tab, oldestKeysSpan);
-        NavigableSet<Source> payers = tab.spans.getFirst().parts.sources();
-        payers.stream()
-            .filter(it -> it.isCredit() && it.kind != Source.Kind.ROLLOVER && it.left == 0)
-            .sorted(Comparator.comparingLong(it -> -it.serial))
-            .skip(RETURNABLE_CREDITS)
-            .toList()
-            .forEach(payers::remove);
-      }
-    }
-  }
-
-  private static boolean beginsWithAnOldSpan(Tab tab, long oldestKeysSpan) {
-    return tab.spans.size() > 1
-        && tab.spans.getFirst().holds() == 0
-        && endsBy(tab.spans, 0, oldestKeysSpan);
   }
 
   /** A hold's end may relieve any later span, so only those before the first hold can fold. */

@@ -140,11 +140,6 @@ public final class Wallet {
     new Folding(books).fold(oldestKeysSpan, oldestPeriodMs);
   }
 
-  /** Ahead of {@link #fold}, lets it drop the oldest spent credits of a period that never ends. */
-  public void forgetOldCredits(long oldestKeysSpan) {
-    new Folding(books).forgetOldCredits(oldestKeysSpan);
-  }
-
   public void forgetFinalPeriods() {
     books.tabs.removeIf(Tab::isFinal);
   }
