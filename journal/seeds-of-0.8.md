@@ -51,3 +51,16 @@ For 105379 we first gave the cluster as long as the step of its clocks, which is
 
 | Commit | Seeds | Failed |
 |---|---|---|
+| `7c3c5372` | At least 487, from 8,000,000 | 2: 8000191 and 8000486, above |
+| `f6d42c48` | 200, from 1 | None |
+| `8be15dbf` | 450, from 8,040,000 | 3, below |
+
+A seed took about 4 s of a core on a crowded machine, so these are far fewer than a release should have. Two more runs were stopped before they gave a count, and no seed had failed in them.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 8040313 | A range had stopped on a planted fault, and all nodes rebooted. Two stopped replicas took no more entries, so they waited for the best log for good, and their nodes were never ready | A replica is left behind only once it has recovered. `StoppedReplicaTest.nodesWhoseStoppedReplicasWereLeftBehindBecomeReadyAfterEachPowerCut` |
+| 8040390, and 8040313 once it got that far | A restore made every watch of alerts due. An ended period that waited for a hold then seemed to have just ended, so the periods after it were told as final again, under the same ids | Such a watch stays as it is. `FinalAlertsTest.aRestoreTellsNoneAgainThatFollowedAPeriodWithAnOpenHold` |
+| 8040064 | The simulation counted on a backup from before an adoption, whose folder it then emptied | It takes a whole one first |
+
+All three pass on that build with these fixes.

@@ -64,6 +64,23 @@ class FinalAlertsTest {
   }
 
   @Test
+  void aRestoreTellsNoneAgainThatFollowedAPeriodWithAnOpenHold() {
+    rig.reserve("held", 1, 10 * HOUR_MS);
+    beDownUntilHour(3);
+    assertThat(hoursTold()).containsExactly(2L, 3L);
+
+    Rig restored = new Rig();
+    restored.receiver = rig.receiver;
+    RiggedRestore.restore(rig, restored);
+    restored.passWithoutRest(20_000);
+    assertThat(hoursTold()).containsExactly(2L, 3L);
+
+    restored.ask(Request.Decide.release(SHOP, "held"));
+    restored.passWithoutRest(20_000);
+    assertThat(hoursTold()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void afterALongOutageAllAreToldThatCanBeRead() {
     beDownUntilHour(3_000);
     rig.pass(60_000);

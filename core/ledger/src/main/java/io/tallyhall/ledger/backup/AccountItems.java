@@ -1,7 +1,9 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.WholeAccount;
@@ -28,8 +30,18 @@ record AccountItems(Account account, MergedBudgets budgets, long wholeAfterMs) {
     account.remember(budgets.homes().changes());
     account.remember(replayedChanges);
     Alerts alerts = account.alerts();
-    account.setAlerts(
-        new Alerts(alerts.watches().stream().map(it -> it.lookingAt(0)).toList(), alerts.unsent()));
+    account.setAlerts(new Alerts(dueAtOnce(alerts.watches()), alerts.unsent()));
     items.addAll(RestoreItem.OfAccountPiece.cut(account));
+  }
+
+  /**
+   * One due watch brings a look at all. An ended period that only waits for its holds stays as it
+   * is, or it would seem to have just ended, and those after it would be told again.
+   */
+  private static List<AlertWatch> dueAtOnce(List<AlertWatch> watches) {
+    boolean anyIsAhead = watches.stream().anyMatch(it -> it.lookAtMs() != Answer.NEVER);
+    return watches.stream()
+        .map(it -> anyIsAhead && it.lookAtMs() == Answer.NEVER ? it : it.lookingAt(0))
+        .toList();
   }
 }
