@@ -13,10 +13,10 @@ import io.tallyhall.ledger.limits.Successors;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The pending claims, summed by the counter of a subject or member. No image has these sums. */
@@ -39,19 +39,23 @@ public final class PartyClaims implements Undecided {
   /** By row. */
   private final Map<Position, Map<CounterKey, Exact>> sums = new HashMap<>();
 
-  /** By row. A refund may yet count in any of its periods that had not ended by then. */
-  private final Map<Position, List<Long>> refundTimesMs = new HashMap<>();
+  /**
+   * By row, how many have each time. One may yet count in any period that had not ended by then.
+   */
+  private final Map<Position, NavigableMap<Long, Integer>> refundTimesMs = new HashMap<>();
 
   @Override
   public boolean hasRefundBefore(Position row, long timeMs) {
-    return refundTimesMs.getOrDefault(row, List.of()).stream().anyMatch(atMs -> atMs < timeMs);
+    NavigableMap<Long, Integer> timesMs = refundTimesMs.get(row);
+    return timesMs != null && timesMs.firstKey() < timeMs;
   }
 
-  private void noteRefund(Position row, Long timeMs, int sign) {
-    List<Long> timesMs = refundTimesMs.computeIfAbsent(row, _ -> new ArrayList<>());
-    if (sign > 0) {
-      timesMs.add(timeMs);
-    } else if (timesMs.remove(timeMs) && timesMs.isEmpty()) {
+  private void noteRefund(Position row, long timeMs, int sign) {
+    NavigableMap<Long, Integer> timesMs = refundTimesMs.computeIfAbsent(row, _ -> new TreeMap<>());
+    if (timesMs.merge(timeMs, sign, Integer::sum) <= 0) {
+      timesMs.remove(timeMs);
+    }
+    if (timesMs.isEmpty()) {
       refundTimesMs.remove(row);
     }
   }

@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * stays undecided in a healthy cluster, or reads a figure that is out of bounds.
  *
  * <p>For a hunt, {@code -DfuzzSeeds} says how many seeds to run, and {@code -DfirstSeed} where to
- * begin. A failure shows the last {@code -DfuzzLines} lines of its story.
+ * begin. With {@code -DfuzzLargePercent=0} there are no floods or habits, which take most of the
+ * time. A failure shows the last {@code -DfuzzLines} lines of its story.
  */
 class CallFuzzTest {
   static LongStream seeds() {

@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 
 /** One seed of {@link CallFuzzTest}: random calls on a rig, between faults and leaps of time. */
 final class FuzzedRun {
-  /** Some tens of milliseconds. A full entry of plain charges takes a tenth of it. */
   private static final long MOST_STEPS_OF_AN_ENTRY = Long.getLong("fuzzSteps", 20_000_000);
 
   private static final long PATIENCE_MS = 60_000;
