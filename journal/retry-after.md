@@ -56,3 +56,14 @@ A sliding limit has no `resets_at` to go by either. The wait is now a field of t
 | It is not a call of its own | The Java client would need a second round trip for each denial, which doubles a storm. |
 | The client does not work it out | It would need the right to read usage, and three copies of the rule. |
 | On the binary port it may take half of the call's remaining time | A denial that came too late would end as `unknown`. It says 5 s instead. |
+
+**A wrong guess.** We took the shared reading to make a storm's denials free. But each still filtered and sorted the reading's holds: 93 to 167 µs beside 1,000 holds, in a loop with no cluster. They are now sorted once and read only as far as needed, which takes 0.7 to 1.1 µs.
+
+**What is left of the cost** is the shared reads, whose number does not grow with the traffic. `last-drop` ran for 30 s at 800 calls a second, with the callers changed to ask for waits, alternately with and without. Three nodes and the generator shared three nearly full cores of a crowded machine, so these are rough.
+
+| | Hot workspace's p99 in three runs | CPU for a decision, in the quietest pair |
+|---|---|---|
+| Without waits | 578, 1,016 and 119 ms | 3.00 ms |
+| With waits | 2,523, 7,635 and 383 ms | 3.18 ms |
+
+No promise broke and no denial was wrong, but one call stayed undecided in the worst run. Each run with waits was slower than its twin, as were five of six before the holds were sorted once. In the quietest pair the gap had closed after about ten seconds of denials, so cold code may be much of it. This needs measuring on idle cores at the full rate.
