@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.InvalidChunkExtensionException;
 import io.netty.handler.codec.http.InvalidChunkTerminationException;
 import io.netty.handler.codec.http.InvalidLineSeparatorException;
 import io.tallyhall.server.net.CallerMemory;
@@ -30,6 +31,8 @@ final class RequestDecoder extends HttpRequestDecoder {
     return switch (failure) {
       case InvalidLineSeparatorException _, InvalidChunkTerminationException _ ->
           "each line of a request must end with CR LF, and not with a bare line feed";
+      case InvalidChunkExtensionException _ ->
+          "a chunk's size must have only valid extensions, and end with CR LF and not a bare line feed";
       default -> "the request must be HTTP/1.1, with at most 4 KiB of URL and 16 KiB of headers";
     };
   }
