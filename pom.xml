@@ -21,6 +21,7 @@
     <module>core/raft</module>
     <module>core/storage</module>
     <module>core/ledger</module>
+    <module>core/restore</module>
     <module>core/replication</module>
     <module>core/range</module>
     <module>core/peers</module>
@@ -77,6 +78,11 @@
       <dependency>
         <groupId>io.tallyhall</groupId>
         <artifactId>tallyhall-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallyhall</groupId>
+        <artifactId>tallyhall-restore</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

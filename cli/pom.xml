@@ -52,6 +52,10 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-restore</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

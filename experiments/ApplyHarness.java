@@ -43,7 +43,7 @@ public final class ApplyHarness {
     var random = new SplittableRandom(1);
     Ledger ledger = new Ledger(Bounds.ALL, ApplyHarness::store);
     Version1 version1 = new Version1((_, _, _) -> null, () -> {});
-    ledger.advanceTo(START);
+    ledger.state().advanceTo(START);
     ledger.apply(new Command.Upgrade());
     long[] hashes = new long[workspaces];
     for (int w = 0; w < workspaces; w++) {
@@ -51,7 +51,7 @@ public final class ApplyHarness {
       hashes[w] = put.position().workspace();
       ledger.apply(new Command.Change(put.position(), put, new Period(START - 400_000_000, START + 2_000_000_000), false));
     }
-    LimitSet limits = ledger.accounts().find(Position.home("w0"), "w0").limitSet();
+    LimitSet limits = ledger.state().accounts().find(Position.home("w0"), "w0").limitSet();
     ByteWriter[] ends = new ByteWriter[16_384];
     Arrays.setAll(ends, _ -> new ByteWriter());
     ByteWriter out = new ByteWriter();
@@ -71,10 +71,10 @@ public final class ApplyHarness {
       ending.clear();
       if (ms >= nextSweep) {
         long start = System.nanoTime();
-        ledger.holds().scanDue(START + ms, due::add);
+        ledger.state().holds().scanDue(START + ms, due::add);
         sweep += System.nanoTime() - start;
         sweptAt = START + ms;
-        nextSweep = ms + 10 + Math.min(100, ledger.holds().size() / 2000);
+        nextSweep = ms + 10 + Math.min(100, ledger.state().holds().size() / 2000);
         Collections.sort(due);
         due.forEach(at -> batch.add(new Command.Review(at)));
         due.clear();
@@ -108,7 +108,7 @@ public final class ApplyHarness {
       apply += Math.min(took, 3_000_000); // Longer means that the core was taken away.
       turns.add(took);
       commands += batch.size();
-      if ((logged += entry.length) > Math.max(32 << 20, 200L * ledger.holds().size())) {
+      if ((logged += entry.length) > Math.max(32 << 20, 200L * ledger.state().holds().size())) {
         logged = 0;
         start = System.nanoTime();
         LedgerImage image = ledger.freeze();
@@ -130,14 +130,14 @@ public final class ApplyHarness {
     for (int i = 0; i < 200; i++) {
       int[] left = {1000};
       long start = System.nanoTime();
-      ledger.holds().scan(new Position(hashes[0], random.nextLong() >>> 1, 0), _ -> --left[0] > 0);
+      ledger.state().holds().scan(new Position(hashes[0], random.nextLong() >>> 1, 0), _ -> --left[0] > 0);
       page = Math.min(page, System.nanoTime() - start);
     }
     long overdue = System.nanoTime();
-    for (int i = 0; i < 100_000; i++) found += ledger.holds().hasOverdue(new Position(hashes[0], i, i), sweptAt + Holds.GRACE_MS) ? 1 : 0;
+    for (int i = 0; i < 100_000; i++) found += ledger.state().holds().hasOverdue(new Position(hashes[0], i, i), sweptAt + Holds.GRACE_MS) ? 1 : 0;
     overdue = (System.nanoTime() - overdue) / 100_000;
-    int holds = Math.max(1, ledger.holds().size());
-    long counted = ledger.holds().heapBytes();
+    int holds = Math.max(1, ledger.state().holds().size());
+    long counted = ledger.state().holds().heapBytes();
     List<Bounds> children = new ArrayList<>();
     for (long i = 1; i < 32; i++) children.add(new Bounds(new Position(hashes[0], i << 59, 0), i == 31 ? Position.MAX : new Position(hashes[0], (i + 1) << 59, 0).previous()));
     for (int warm = 0; warm < 6; warm++) {
@@ -165,8 +165,8 @@ public final class ApplyHarness {
     for (int from = 0; from < batch.size(); from += group.length) {
       int count = Math.min(group.length, batch.size() - from);
       for (int i = 0; i < count; i++) group[i] = ((Command.OnKey) batch.get(from + i)).position();
-      ledger.prefetch(group, count);
-      for (int i = 0; i < count; i++) { found += ledger.holds().terms(group[i]) == null ? 0 : 1; }
+      ledger.state().prefetch(group, count);
+      for (int i = 0; i < count; i++) { found += ledger.state().holds().terms(group[i]) == null ? 0 : 1; }
     }
     return found;
   }

@@ -27,5 +27,10 @@
       <artifactId>tallyhall-fakes</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-restore</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,6 +1,6 @@
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Request;
-import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.CommandRows;
 import io.tallyhall.range.leader.RangeAttempt;
 import java.lang.classfile.ClassFile;

@@ -30,5 +30,9 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-restore</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -12,7 +12,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.tallyhall.api.LimitSpec;
-import io.tallyhall.ledger.Version1;
+import io.tallyhall.ledger.earlier.Version1;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.range.periods.NodeCalendar;
 import java.util.List;
@@ -31,7 +31,8 @@ class ArchitectureTest {
           .importPackages("io.tallyhall");
 
   private static final String[] LOGIC =
-      packages("api wire routing platform raft storage ledger replication range cluster node");
+      packages(
+          "api wire routing platform raft storage ledger restore replication range cluster node");
 
   /** Calls whose result differs between two runs of one seed. */
   private static final Pattern UNREPEATABLE =
@@ -72,6 +73,7 @@ class ArchitectureTest {
     "raft, api",
     "storage, api platform",
     "ledger, api",
+    "restore, api ledger",
     "replication, api platform raft storage",
     "range, api platform raft storage ledger replication",
     "cluster, api wire routing platform raft storage replication",
@@ -90,6 +92,25 @@ class ArchitectureTest {
                 .and(
                     JavaClass.Predicates.resideOutsideOfPackages(
                         packages((module + " " + inner).strip()))))
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "command, state rules earlier",
+    "state, rules earlier",
+    "rules, earlier",
+    "budget, command state rules earlier"
+  })
+  void aLayerOfTheLedgerKnowsNoneAboveIt(String layer, String above) {
+    Stream<String> parts = Stream.of(above.split(" ")).map(name -> "io.tallyhall.ledger." + name);
+    noClasses()
+        .that()
+        .resideInAPackage("io.tallyhall.ledger." + layer)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            Stream.concat(Stream.of("io.tallyhall.ledger"), parts).toArray(String[]::new))
         .check(CLASSES);
   }
 
@@ -164,7 +185,7 @@ class ArchitectureTest {
         .containsExactly("NodeCalendar");
     assertThat(callersOf(NodeCalendar.class)).containsExactly("PeriodOpener");
     assertThat(callersOf(Version1.LocalCalendar.class)).containsExactly("Version1");
-    assertThat(callersOf(Version1.class)).containsExactly("RangeMachine", "Reader", "StepBatch");
+    assertThat(callersOf(Version1.class)).containsExactly("RangeMachine", "StepBatch");
   }
 
   /** All others ask what a limit does, and so serve a new kind as they are. */

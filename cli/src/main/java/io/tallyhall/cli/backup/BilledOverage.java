@@ -1,6 +1,6 @@
 package io.tallyhall.cli.backup;
 
-import io.tallyhall.ledger.backup.MergeReport;
+import io.tallyhall.restore.MergeReport;
 import java.time.Instant;
 
 /** A period whose restored work passes its limit. The instant is RFC 3339. */

@@ -1,7 +1,7 @@
 package io.tallyhall.cli.backup;
 
-import io.tallyhall.ledger.backup.MergeReport;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.restore.MergeReport;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

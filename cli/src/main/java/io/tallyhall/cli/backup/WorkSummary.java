@@ -1,7 +1,7 @@
 package io.tallyhall.cli.backup;
 
-import io.tallyhall.ledger.backup.MergeReport;
-import io.tallyhall.ledger.backup.MergeReport.Fate;
+import io.tallyhall.restore.MergeReport;
+import io.tallyhall.restore.MergeReport.Fate;
 
 /**
  * How many keys of the callers' work met each {@link Fate}.

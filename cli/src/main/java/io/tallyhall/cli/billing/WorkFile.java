@@ -8,7 +8,7 @@ import io.tallyhall.api.Labels;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Rules;
-import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.restore.WorkLine;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.HashMap;

@@ -10,7 +10,7 @@ import io.tallyhall.cli.billing.ChangeFile;
 import io.tallyhall.cli.billing.LimitFile;
 import io.tallyhall.cli.billing.WorkFile;
 import io.tallyhall.cli.billing.WrittenAmount;
-import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.restore.WorkLine;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.JdkZones;
 import java.io.IOException;

@@ -21,7 +21,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.command.Command;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.server.security.Access;

@@ -9,7 +9,7 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.ledger.backup.ChangeLine;
+import io.tallyhall.restore.ChangeLine;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;

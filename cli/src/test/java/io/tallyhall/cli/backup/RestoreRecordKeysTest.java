@@ -12,7 +12,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request.Decide;
-import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.restore.WorkLine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -17,7 +17,7 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.restore.WorkLine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -17,7 +17,7 @@ import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Rules;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.restore.WorkLine;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.restore.LoggedChange;
 import io.tallyhall.server.security.StoredToken;
 import java.io.IOException;
 import java.util.ArrayList;

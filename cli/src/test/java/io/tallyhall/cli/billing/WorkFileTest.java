@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Labels;
-import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.restore.WorkLine;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;

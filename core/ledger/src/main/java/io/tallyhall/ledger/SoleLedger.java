@@ -22,11 +22,25 @@ import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.command.AlertCommand;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.CreditCommand;
+import io.tallyhall.ledger.command.Hold;
+import io.tallyhall.ledger.command.KeyRecord;
+import io.tallyhall.ledger.command.Outcome;
+import io.tallyhall.ledger.command.WalletCommand;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.WalletMark;
+import io.tallyhall.ledger.rules.AlertRules;
+import io.tallyhall.ledger.rules.CalendarWalk;
+import io.tallyhall.ledger.rules.Effects;
+import io.tallyhall.ledger.rules.LimitEditor;
+import io.tallyhall.ledger.rules.LoneJudge;
+import io.tallyhall.ledger.rules.WalletChanges;
+import io.tallyhall.ledger.state.AlertTimes;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,7 +61,8 @@ public final class SoleLedger {
   private static final long NO_EXPIRY_MS = Answer.NEVER / 2;
 
   private final Ledger ledger = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
-  private final Effects effects = new Effects(ledger, ledger.holds(), ledger.records());
+  private final Effects effects =
+      new Effects(ledger.state(), ledger.state().holds(), ledger.state().records());
   private final Position home;
   private final String workspace;
   private final Calendar calendar;
@@ -62,17 +77,17 @@ public final class SoleLedger {
     this.calendar = calendar;
     home = account.first();
     workspace = account.name();
-    ledger.accounts().measure(ledger.accounts().edit(account));
+    ledger.state().accounts().measure(ledger.state().accounts().edit(account));
     ledger.beginEntry(format, timeMs);
     ledger.apply(new Command.Upgrade());
   }
 
   public void enter(int format) {
-    ledger.beginEntry(format, ledger.timeMs());
+    ledger.beginEntry(format, ledger.state().timeMs());
   }
 
   public Account account() {
-    return ledger.accounts().get(home, 0);
+    return ledger.state().accounts().get(home, 0);
   }
 
   /** When credit next ends or moves on, or a wallet's period ends. */
@@ -95,31 +110,33 @@ public final class SoleLedger {
   /** Applies all that comes due until then, each at its own instant. */
   public void advanceTo(long timeMs) {
     while (true) {
-      hasPassedADueEvent |= dueAtMs() <= ledger.timeMs();
+      hasPassedADueEvent |= dueAtMs() <= ledger.state().timeMs();
       settleCredit();
       advanceWallets();
-      long lookMs = account().hasAlerts() ? AlertRules.nextLookMs(account()) : Answer.NEVER;
-      if (lookMs <= ledger.timeMs()) {
+      long lookMs = account().hasAlerts() ? AlertTimes.nextLookMs(account()) : Answer.NEVER;
+      if (lookMs <= ledger.state().timeMs()) {
         lookForAlerts();
-        lookMs = AlertRules.nextLookMs(account());
+        lookMs = AlertTimes.nextLookMs(account());
       }
-      if (timeMs <= ledger.timeMs()) {
+      if (timeMs <= ledger.state().timeMs()) {
         return;
       }
-      ledger.advanceTo(
-          LongStream.of(dueAtMs(), lookMs)
-              .filter(ms -> ms > ledger.timeMs())
-              .reduce(timeMs, Math::min));
+      ledger
+          .state()
+          .advanceTo(
+              LongStream.of(dueAtMs(), lookMs)
+                  .filter(ms -> ms > ledger.state().timeMs())
+                  .reduce(timeMs, Math::min));
     }
   }
 
   private void settleCredit() {
     long version = -1;
-    while (olderCreditDueAtMs() <= ledger.timeMs() && version != account().roomVersion()) {
+    while (olderCreditDueAtMs() <= ledger.state().timeMs() && version != account().roomVersion()) {
       version = account().roomVersion();
       CreditPools credits = account().credits();
       credits.all().stream()
-          .filter(place -> credits.dueAtMs(place) <= ledger.timeMs())
+          .filter(place -> credits.dueAtMs(place) <= ledger.state().timeMs())
           .map(place -> place.limit().name())
           .distinct()
           .toList()
@@ -128,11 +145,12 @@ public final class SoleLedger {
   }
 
   private void advanceWallets() {
-    boolean goesOn = ledger.usesFormat7();
+    boolean goesOn = ledger.state().usesFormat7();
     while (goesOn
-        && (account().awaitsAWallet() || account().wallets().dueAtMs() <= ledger.timeMs())) {
+        && (account().awaitsAWallet()
+            || account().wallets().dueAtMs() <= ledger.state().timeMs())) {
       long version = account().roomVersion();
-      var walk = new CalendarWalk(account(), ledger.timeMs(), calendar::periodOf);
+      var walk = new CalendarWalk(account(), ledger.state().timeMs(), calendar::periodOf);
       walk.opens().forEach(ledger::apply);
       ledger.apply(walk.advance());
       goesOn = account().roomVersion() > version;
@@ -160,7 +178,7 @@ public final class SoleLedger {
   private void openCurrent(String name) {
     Limit live = account().limitSet().live(name);
     if (live != null) {
-      open(live.id(), ledger.timeMs());
+      open(live.id(), ledger.state().timeMs());
     }
   }
 
@@ -179,7 +197,7 @@ public final class SoleLedger {
     }
     Limit old = predecessor == null ? null : before.find(terms.name(), predecessor);
     prepare(terms.name(), wallets -> wallets.prepare(terms, old));
-    edit(editor -> editor.put(terms, calendar.periodOf(known.id(), ledger.timeMs()), old));
+    edit(editor -> editor.put(terms, calendar.periodOf(known.id(), ledger.state().timeMs()), old));
   }
 
   /** Lowers that period's limit to its size and grants, as far as its usage allows. */
@@ -192,12 +210,13 @@ public final class SoleLedger {
         editor -> {
           Account account = editor.account();
           Allotment pool = account.touch(limit, timeMs);
-          ResizeRule rule = ledger.usesFormat6() ? editor.rule() : ResizeRule.ANY_CHANGE_CUTS;
+          ResizeRule rule =
+              ledger.state().usesFormat6() ? editor.rule() : ResizeRule.ANY_CHANGE_CUTS;
           pool.resize(pool.pool().size(), rule, account.roomVersion());
           account.settle(account.roomVersion());
           Limit cut = account.limitSet().limit(limit);
-          if (ledger.usesFormat7() && cut.spec().takesGrants() && pool.pool().falls()) {
-            new WalletOpener(account, ledger.timeMs(), ledger.timeMs()).open(cut);
+          if (ledger.state().usesFormat7() && cut.spec().takesGrants() && pool.pool().falls()) {
+            new WalletOpener(account, ledger.state().timeMs(), ledger.state().timeMs()).open(cut);
           }
         });
   }
@@ -211,14 +230,14 @@ public final class SoleLedger {
 
   /** As the deletion of the workspace does. */
   public void endCredit() {
-    var wallets = new WalletChanges(ledger, account());
+    var wallets = new WalletChanges(ledger.state(), account());
     account().limitSet().remembered().stream()
         .map(Limit::name)
         .distinct()
         .forEach(name -> prepare(name, it -> it.prepare(name)));
     edit(
         editor -> {
-          editor.account().caps().endCredit(ledger.timeMs());
+          editor.account().caps().endCredit(ledger.state().timeMs());
           wallets.endAllCredit();
         });
   }
@@ -226,7 +245,7 @@ public final class SoleLedger {
   /** A wallet that opens may have events due at once. */
   private void prepare(String name, Predicate<WalletChanges> isReady) {
     openCurrent(name);
-    var wallets = new WalletChanges(ledger, account());
+    var wallets = new WalletChanges(ledger.state(), account());
     if (isReady.test(wallets)) {
       return;
     }
@@ -241,11 +260,11 @@ public final class SoleLedger {
   }
 
   private void edit(Consumer<LimitEditor> change) {
-    Account account = ledger.accounts().edit(account());
-    ResizeRule rule = ledger.usesFormat6() ? ResizeRule.CUT_FALLS : ResizeRule.CUT_STOPS;
-    change.accept(new LimitEditor(ledger, account, rule));
-    ledger.accounts().measure(account);
-    AlertRules.review(ledger, account);
+    Account account = ledger.state().accounts().edit(account());
+    ResizeRule rule = ledger.state().usesFormat6() ? ResizeRule.CUT_FALLS : ResizeRule.CUT_STOPS;
+    change.accept(new LimitEditor(ledger.state(), account, rule));
+    ledger.state().accounts().measure(account);
+    AlertRules.review(ledger.state(), account);
   }
 
   public Answer grant(Request.Grant grant) {
@@ -261,7 +280,7 @@ public final class SoleLedger {
   public Answer takeBack(Request.TakeBack request) {
     openCurrent(request.name());
     Outcome outcome =
-        ledger.usesFormat7()
+        ledger.state().usesFormat7()
             ? ledger.apply(
                 new WalletCommand.TakeBack(home, workspace, request.name(), request.key()))
             : settleCredit(request.name(), request.key());
@@ -269,7 +288,7 @@ public final class SoleLedger {
   }
 
   public void refund(int limit, long amount, long billedAtMs) {
-    open(limit, ledger.timeMs());
+    open(limit, ledger.state().timeMs());
     var work = new Claim.Refund(costOn(limit, amount), billedAtMs);
     var refund = new Command.Refund(newKey(), 0, work, false, false, List.of(limit), null);
     ledger.apply(new Command.MayClaim(refund, DenialGrounds.NONE));
@@ -284,7 +303,8 @@ public final class SoleLedger {
     long owed = standing(limit, timeMs).overage();
     edit(
         editor ->
-            WholeAccount.addLateWork(editor.account(), limit, timeMs, amount, ledger.timeMs()));
+            WholeAccount.addLateWork(
+                editor.account(), limit, timeMs, amount, ledger.state().timeMs()));
     return amount - Math.clamp(standing(limit, timeMs).overage() - owed, 0, amount);
   }
 
@@ -316,6 +336,7 @@ public final class SoleLedger {
     Cost cost = costOn(limit, amount);
     int[] limits = {limit};
     ledger
+        .state()
         .holds()
         .put(
             new Hold(
@@ -325,7 +346,7 @@ public final class SoleLedger {
 
   /** Ends the hold with that much work, and returns how much of it fitted. */
   public long commit(Position key, long work) {
-    Cost cost = costOn(requireNonNull(ledger.holds().terms(key)).limits()[0], work);
+    Cost cost = costOn(requireNonNull(ledger.state().holds().terms(key)).limits()[0], work);
     Outcome outcome = ledger.apply(new Command.Commit(key, cost, false, Proof.NONE));
     if (outcome instanceof KeyRecord.Committed committed) {
       return committed.charged().amount(0);
@@ -337,9 +358,9 @@ public final class SoleLedger {
   }
 
   private Verdict count(Use use, int limit, long timeMs, long amount) {
-    Account account = ledger.accounts().edit(account());
+    Account account = ledger.state().accounts().edit(account());
     Ask ask = new Ask(use, new int[] {limit}, timeMs, null, costOn(limit, amount));
-    Verdict verdict = ledger.judgeByRoom(account, ask, Proof.NONE);
+    Verdict verdict = new LoneJudge(ledger.state()).judgeByRoom(account, ask, Proof.NONE);
     if (verdict.kind() != Verdict.Kind.GRANTED) {
       throw new AssertionError(
           "a sole holder could not count a call of " + workspace + ": " + verdict);

@@ -1,7 +1,8 @@
 /**
  * The replicated state of a range. {@link io.tallyhall.ledger.Ledger} applies {@link
- * io.tallyhall.ledger.Command}s from the log; it reads no clock and never looks a key up, so every
- * replica reaches the same state. For each limit and period, over all the ranges of a workspace:
+ * io.tallyhall.ledger.command.Command}s from the log; it reads no clock and never looks a key up,
+ * so every replica reaches the same state. For each limit and period, over all the ranges of a
+ * workspace:
  *
  * <pre>in transit + paid for uncopied verdicts + sum of (free + held + used) = limit</pre>
  *

@@ -13,6 +13,10 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.CommandCodec;
+import io.tallyhall.ledger.command.EndedHold;
+import io.tallyhall.ledger.command.Fit;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
@@ -40,8 +44,8 @@ class CommandRowsTest {
         commands.add(someCommand(ledger));
         CommandCodec.write(commands.getLast(), bytes);
       }
-      ledger.advanceTo(10L * entry);
-      oracle.advanceTo(10L * entry);
+      ledger.state().advanceTo(10L * entry);
+      oracle.state().advanceTo(10L * entry);
 
       rows.begin(new ByteReader(bytes.toArray()));
       for (Command command : commands) {
@@ -73,7 +77,7 @@ class CommandRowsTest {
   private Command someCommand(Ledger ledger) {
     Position key = new Position(HOME.workspace(), 1, random.nextInt(100));
     Amounts amounts = Amounts.of("t", random.nextInt(200));
-    Cost cost = requireNonNull(ledger.accounts().get(HOME, 0).limitSet().costOf(amounts));
+    Cost cost = requireNonNull(ledger.state().accounts().get(HOME, 0).limitSet().costOf(amounts));
     Proof proof = random.nextInt(4) == 0 ? Proof.WITHHELD : Proof.NONE;
     long ttlMs = 1 + random.nextInt(100);
     String owner = random.nextBoolean() ? "" : "owner";
@@ -85,7 +89,7 @@ class CommandRowsTest {
       case 5 ->
           ttlMs % 2 == 0
               ? new Command.Extend(key, ttlMs)
-              : new Command.ExtendUntil(key, ledger.timeMs() + ttlMs);
+              : new Command.ExtendUntil(key, ledger.state().timeMs() + ttlMs);
       case 6 -> new Command.Review(key);
       case 7 -> new Command.RecordWork(key, 0, cost, proof, null);
       case 9 -> new Command.Report(key, cost, ttlMs);

@@ -9,6 +9,7 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
 import org.junit.jupiter.api.Test;
@@ -21,15 +22,16 @@ class HoldGraceTest {
   @Test
   void aHoldIsOverdueWithinTheSecondEvenIfItsLeadersTimeLags() {
     Ledger ledger = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
-    ledger.advanceTo(1_000);
+    ledger.state().advanceTo(1_000);
     var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
     ledger.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
-    Cost cost = ledger.accounts().find(HOME, "w").limitSet().costOf(Amounts.of("t", 60));
+    Cost cost = ledger.state().accounts().find(HOME, "w").limitSet().costOf(Amounts.of("t", 60));
     ledger.apply(new Command.Admit(HOME.next(), 0, cost, 5_000, new byte[0], "", Proof.NONE));
-    long expiresAtMs = ledger.holds().get(HOME.next()).expiresAtMs();
+    long expiresAtMs = ledger.state().holds().get(HOME.next()).expiresAtMs();
 
-    assertThat(ledger.holds().hasOverdue(HOME, expiresAtMs)).isFalse();
-    assertThat(ledger.holds().hasOverdue(HOME, expiresAtMs + PROMISED_MS - UNNOTICED_LAG_MS))
+    assertThat(ledger.state().holds().hasOverdue(HOME, expiresAtMs)).isFalse();
+    assertThat(
+            ledger.state().holds().hasOverdue(HOME, expiresAtMs + PROMISED_MS - UNNOTICED_LAG_MS))
         .isTrue();
   }
 }

@@ -12,6 +12,8 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.earlier.Version1;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
@@ -33,10 +35,11 @@ class LedgerPartsTest {
       Position home = Position.home(name);
       var put = new Request.PutLimit(name, "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
       ledger.apply(new Command.Change(home, put, new Period(0, 86_400_000), false));
-      Cost cost = ledger.accounts().find(home, name).limitSet().costOf(Amounts.of("t", 60));
+      Cost cost = ledger.state().accounts().find(home, name).limitSet().costOf(Amounts.of("t", 60));
       Position key = Position.of(name, "k");
       ledger.apply(new Command.Admit(key, 0, cost, 60_000, new byte[] {1}, "", Proof.NONE));
-      Cost excess = ledger.accounts().find(home, name).limitSet().costOf(Amounts.of("t", 200));
+      Cost excess =
+          ledger.state().accounts().find(home, name).limitSet().costOf(Amounts.of("t", 200));
       ledger.apply(new Command.Commit(key, excess, true, Proof.WITHHELD));
     }
   }
@@ -45,25 +48,25 @@ class LedgerPartsTest {
   void whatIsCutAndJoinedAgainIsAsItWas() {
     List<byte[]> before = piecesOf(ledger);
     Ledger upper = ledger.split(List.of(new Bounds(MIDDLE, Position.MAX))).getFirst();
-    assertThat(upper.holds().waitingCommits().all()).hasSizeBetween(1, 39);
+    assertThat(upper.state().holds().waitingCommits().all()).hasSizeBetween(1, 39);
 
-    LedgerImage.join(ledger, upper.bounds(), UNUSED, piecesOf(upper).iterator());
+    LedgerImage.join(ledger.state(), upper.state().bounds(), UNUSED, piecesOf(upper).iterator());
 
-    assertThat(ledger.bounds()).isEqualTo(Bounds.ALL);
+    assertThat(ledger.state().bounds()).isEqualTo(Bounds.ALL);
     assertThat(piecesOf(ledger).getLast()).isEqualTo(before.getLast());
-    assertThat(ledger.accounts().footprint().accounts()).isEqualTo(40);
+    assertThat(ledger.state().accounts().footprint().accounts()).isEqualTo(40);
   }
 
   @Test
   void aHolderThatIsBornAfterAJoinSucceedsAnyThatTheOtherRangeCouldName() {
     Ledger upper = ledger.split(List.of(new Bounds(MIDDLE, Position.MAX))).getFirst();
     Position cut = new Position(Position.home("w0").workspace(), 5, 0);
-    HolderName earlier = HolderName.of(cut, upper.generation());
-    LedgerImage.join(ledger, upper.bounds(), UNUSED, piecesOf(upper).iterator());
+    HolderName earlier = HolderName.of(cut, upper.state().generation());
+    LedgerImage.join(ledger.state(), upper.state().bounds(), UNUSED, piecesOf(upper).iterator());
 
     Ledger child = ledger.split(List.of(new Bounds(cut, Position.MAX))).getFirst();
 
-    assertThat(child.accounts().find(cut, "w0").holder().succeeds(earlier)).isTrue();
+    assertThat(child.state().accounts().find(cut, "w0").holder().succeeds(earlier)).isTrue();
   }
 
   @Test
@@ -74,7 +77,9 @@ class LedgerPartsTest {
     Ledger upper = lower.split(List.of(new Bounds(next, Position.MAX))).getFirst();
 
     assertThatThrownBy(
-            () -> LedgerImage.join(lower, upper.bounds(), UNUSED, piecesOf(upper).iterator()))
+            () ->
+                LedgerImage.join(
+                    lower.state(), upper.state().bounds(), UNUSED, piecesOf(upper).iterator()))
         .isInstanceOf(MalformedException.class);
   }
 

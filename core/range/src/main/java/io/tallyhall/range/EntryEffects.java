@@ -2,7 +2,7 @@ package io.tallyhall.range;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.command.RecordSink;
 import io.tallyhall.storage.KeyRecords;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -13,10 +13,10 @@ import java.util.Queue;
  * Keeps back the records and messages of the entry that is being applied until it has ended, since
  * neither the node's store nor another range can take anything back.
  */
-final class EntryEffects implements Ledger.RecordSink {
+final class EntryEffects implements RecordSink {
   private static final int FIRST_CAPACITY = 64;
 
-  private final Ledger.RecordSink store;
+  private final RecordSink store;
   private final ByteWriter payloads = new ByteWriter();
   private final byte[] payload = new byte[KeyRecords.MAX_PAYLOAD_BYTES];
   private final Queue<Runnable> waiting = new ArrayDeque<>();
@@ -26,7 +26,7 @@ final class EntryEffects implements Ledger.RecordSink {
   private int count;
   private boolean inEntry;
 
-  EntryEffects(Ledger.RecordSink store) {
+  EntryEffects(RecordSink store) {
     this.store = store;
   }
 

@@ -6,7 +6,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.ledger.CommandRows;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
-import io.tallyhall.ledger.Version1;
+import io.tallyhall.ledger.earlier.Version1;
 import io.tallyhall.range.periods.NodeCalendar;
 import io.tallyhall.replication.StateMachine;
 import java.util.Iterator;

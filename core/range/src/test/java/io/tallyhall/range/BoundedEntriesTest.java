@@ -348,6 +348,6 @@ class BoundedEntriesTest {
 
   private static Account home(Rig rig) {
     var ledger = ((RangeMachine) rig.ranges.getFirst().machine).ledger();
-    return ledger.accounts().find(Position.home(SHOP), SHOP);
+    return ledger.state().accounts().find(Position.home(SHOP), SHOP);
   }
 }

@@ -18,7 +18,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.WorkspaceChange;
-import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.state.LedgerState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -93,7 +93,7 @@ class CircularWaitsTest {
   }
 
   private boolean isAnythingDue() {
-    Ledger home = ledger(rig.ranges.getFirst());
+    LedgerState home = ledger(rig.ranges.getFirst());
     var account = Objects.requireNonNull(home.accounts().find(Position.home(SHOP), SHOP));
     return account.dueAtMs() <= rig.millis()
         || account.hasCredit()
@@ -101,8 +101,8 @@ class CircularWaitsTest {
         || rig.ranges.stream().anyMatch(range -> ledger(range).holds().size() > 0);
   }
 
-  private static Ledger ledger(Rig.Range range) {
-    return ((RangeMachine) range.machine).ledger();
+  private static LedgerState ledger(Rig.Range range) {
+    return ((RangeMachine) range.machine).ledger().state();
   }
 
   private String fault(SplittableRandom random) {

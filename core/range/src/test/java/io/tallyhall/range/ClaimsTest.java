@@ -13,7 +13,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
-import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.state.LedgerState;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -341,7 +341,7 @@ class ClaimsTest {
     rig.charge(rig.keyIn(2), 1);
     rig.ask(Decide.lookup(SHOP, rig.keyIn(2)));
 
-    Ledger ledger = ((RangeMachine) rig.ranges.get(2).machine).ledger();
+    LedgerState ledger = ((RangeMachine) rig.ranges.get(2).machine).ledger().state();
     assertThat(ledger.nextRecordsFromMs()).isEqualTo(claimedAtMs).isLessThan(ledger.timeMs());
   }
 

@@ -148,7 +148,7 @@ class CustomerLifeTest {
     rig.ask(WorkspaceChange.delete(SHOP, true, 0));
     passHours(rig, 49);
     Rig.Range last = rig.ranges.getLast();
-    IntSupplier rows = () -> ((RangeMachine) last.machine).ledger().subjects().size();
+    IntSupplier rows = () -> ((RangeMachine) last.machine).ledger().state().subjects().size();
     int before = rows.getAsInt();
 
     rig.skipTo(rig.millis() + 3 * HOUR_MS);

@@ -166,7 +166,7 @@ class ExtremeAmountsTest {
   private Reading readingOfTheWallet() {
     var ledger = ((RangeMachine) rig.ranges.getFirst().machine).ledger();
     Wallet wallet =
-        ledger.accounts().find(Position.home(SHOP), SHOP).wallets().of("tokens").getFirst();
+        ledger.state().accounts().find(Position.home(SHOP), SHOP).wallets().of("tokens").getFirst();
     return wallet.reading(wallet.outlook().current());
   }
 

@@ -83,6 +83,6 @@ class HolderNamesTest {
 
   private static HolderName nameIn(Rig rig, int range) {
     RangeMachine machine = (RangeMachine) rig.ranges.get(range).machine;
-    return machine.ledger().accounts().get(Position.home(SHOP), 0).holder();
+    return machine.ledger().state().accounts().get(Position.home(SHOP), 0).holder();
   }
 }

@@ -88,6 +88,6 @@ class ManyGrantsTest {
   }
 
   private static int openHolds(Rig rig) {
-    return ((RangeMachine) rig.ranges.getFirst().machine).ledger().holds().size();
+    return ((RangeMachine) rig.ranges.getFirst().machine).ledger().state().holds().size();
   }
 }

@@ -72,6 +72,6 @@ class ManyWalletsTest {
 
   private static LimitSet limitSet(Rig rig) {
     var ledger = ((RangeMachine) rig.ranges.getFirst().machine).ledger();
-    return ledger.accounts().find(Position.home(SHOP), SHOP).limitSet();
+    return ledger.state().accounts().find(Position.home(SHOP), SHOP).limitSet();
   }
 }

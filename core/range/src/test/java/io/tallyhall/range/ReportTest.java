@@ -16,7 +16,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
-import io.tallyhall.ledger.EndedHold;
+import io.tallyhall.ledger.command.EndedHold;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

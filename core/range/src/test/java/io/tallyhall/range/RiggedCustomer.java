@@ -25,7 +25,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
-import io.tallyhall.ledger.Holds;
+import io.tallyhall.ledger.state.Holds;
 import io.tallyhall.range.reference.Figures;
 import io.tallyhall.range.reference.Histories;
 import io.tallyhall.range.reference.Step;

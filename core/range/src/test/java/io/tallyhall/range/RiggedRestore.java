@@ -7,14 +7,14 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.ledger.Command.Restore;
-import io.tallyhall.ledger.Outcome;
-import io.tallyhall.ledger.ReadableRecords;
-import io.tallyhall.ledger.RestoreItem;
-import io.tallyhall.ledger.backup.ImageMerger;
-import io.tallyhall.ledger.backup.MergeInput;
-import io.tallyhall.ledger.backup.WorkLog;
+import io.tallyhall.ledger.command.Command.Restore;
+import io.tallyhall.ledger.command.Outcome;
+import io.tallyhall.ledger.command.RestoreItem;
+import io.tallyhall.ledger.rules.ReadableRecords;
 import io.tallyhall.range.periods.NodeCalendar;
+import io.tallyhall.restore.ImageMerger;
+import io.tallyhall.restore.MergeInput;
+import io.tallyhall.restore.WorkLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,7 @@ final class RiggedRestore {
       log(fresh, Restore.Step.LOAD, items.subList(from, Math.min(from + 8, items.size())));
     }
     var ledger = ((RangeMachine) fresh.ranges.getFirst().machine).ledger();
-    var readable = new ReadableRecords(ledger, Bounds.ALL);
+    var readable = new ReadableRecords(ledger.state(), Bounds.ALL);
     old.stored.forEach(
         (key, it) -> {
           if (readable.has(key.workspace(), it.endedAtMs(), new ByteReader(it.payload()))) {

@@ -236,7 +236,7 @@ class SubjectsTest {
     rig.charge(rig.keyIn(1), 0);
     rig.pass(1_000);
     assertThat(rig.storedAtMs(key)).isGreaterThan(Rig.START_MS + 20 * HOUR_MS);
-    assertThat(((RangeMachine) rig.ranges.get(1).machine).ledger().pinnedBindings().size())
+    assertThat(((RangeMachine) rig.ranges.get(1).machine).ledger().state().pinnedBindings().size())
         .isZero();
   }
 
@@ -251,7 +251,7 @@ class SubjectsTest {
     status(Request.Decide.release(Rig.SHOP, keys.get(1)));
     status(Request.Decide.report(Rig.SHOP, keys.get(2), Rig.tokens(1), DAY_MS));
 
-    var pins = ((RangeMachine) rig.ranges.get(range).machine).ledger().pinnedBindings();
+    var pins = ((RangeMachine) rig.ranges.get(range).machine).ledger().state().pinnedBindings();
     assertThat(keys)
         .filteredOn(key -> pins.get(Position.of(Rig.SHOP, key)) != null)
         .containsExactly(keys.get(2));
@@ -294,7 +294,7 @@ class SubjectsTest {
   private boolean isPinnedAfter(Request.Decide call, int range) {
     rig.ask(call);
     rig.pass(100);
-    var pins = ((RangeMachine) rig.ranges.get(range).machine).ledger().pinnedBindings();
+    var pins = ((RangeMachine) rig.ranges.get(range).machine).ledger().state().pinnedBindings();
     return pins.get(Position.of(Rig.SHOP, call.key())) != null;
   }
 

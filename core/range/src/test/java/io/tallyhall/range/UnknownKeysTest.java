@@ -10,7 +10,7 @@ import io.tallyhall.api.Party;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
-import io.tallyhall.ledger.Command.Restore;
+import io.tallyhall.ledger.command.Command.Restore;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;

@@ -14,6 +14,7 @@ class UnusedRangeTest {
 
     rig.put("tokens", 10);
     assertThat(rig.service.machines().latestStampMs()).isPositive();
-    assertThat(((RangeMachine) rig.ranges.getFirst().machine).ledger().isUpgraded()).isTrue();
+    assertThat(((RangeMachine) rig.ranges.getFirst().machine).ledger().state().isUpgraded())
+        .isTrue();
   }
 }

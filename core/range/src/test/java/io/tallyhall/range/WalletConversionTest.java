@@ -282,6 +282,7 @@ class WalletConversionTest {
     List<Account> accounts = new ArrayList<>();
     ((RangeMachine) rig.ranges.getFirst().machine)
         .ledger()
+        .state()
         .accounts()
         .scan(Position.MIN, accounts::add);
     return accounts.getFirst();

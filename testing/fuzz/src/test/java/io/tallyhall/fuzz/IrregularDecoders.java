@@ -4,9 +4,9 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.LedgerImage;
-import io.tallyhall.ledger.Version1;
+import io.tallyhall.ledger.command.KeyRecord;
+import io.tallyhall.ledger.earlier.Version1;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.range.periods.NodeCalendar;
 import io.tallyhall.wire.Frames;
@@ -42,7 +42,7 @@ final class IrregularDecoders {
               return bytes;
             }),
         new Decoder(
-            "ledger.KeyRecord.read",
+            "ledger.command.KeyRecord.read",
             bytes -> KeyRecord.read(1_000, new ByteReader(bytes)),
             record -> Decoders.written(out -> ((KeyRecord) record).write(1_000, out))),
         image("ledger.LedgerImage.restore", 2),

@@ -10,8 +10,8 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.command.Command;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,13 +55,13 @@ class PausesTest {
   }
 
   private void put(long atMs, PeriodKind kind) {
-    ledger.advanceTo(atMs);
+    ledger.state().advanceTo(atMs);
     var put = new Request.PutLimit("w", "t", LimitSpec.of("t", kind), 100, null, 0, true, "");
     ledger.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
   }
 
   private void delete(long atMs) {
-    ledger.advanceTo(atMs);
+    ledger.state().advanceTo(atMs);
     ledger.apply(new Command.Change(HOME, new Request.DeleteLimit("w", "t", null, 0)));
   }
 
@@ -70,6 +70,6 @@ class PausesTest {
   }
 
   private Limit limit() {
-    return requireNonNull(ledger.accounts().find(HOME, "w")).limitSet().limit(0);
+    return requireNonNull(ledger.state().accounts().find(HOME, "w")).limitSet().limit(0);
   }
 }

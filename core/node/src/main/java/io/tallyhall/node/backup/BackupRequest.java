@@ -5,7 +5,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cluster.directory.RestoreMark;
-import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.command.Command;
 import java.util.List;
 import java.util.function.BiConsumer;
 

@@ -13,11 +13,12 @@ import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.cluster.Cluster;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.ledger.Command;
-import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
-import io.tallyhall.ledger.Outcome;
-import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.KeyRecord;
+import io.tallyhall.ledger.command.Outcome;
+import io.tallyhall.ledger.command.RestoreItem;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.range.RangeMachine;
@@ -195,7 +196,7 @@ public final class BackupService {
     for (ReplicaStop stop : host.stops()) {
       if (host.stopOfLeader(stop.group()) != null
           && host.machine(stop.group()) instanceof RangeMachine machine
-          && machine.ledger().bounds().contains(position)) {
+          && machine.ledger().state().bounds().contains(position)) {
         return stop;
       }
     }
@@ -203,7 +204,8 @@ public final class BackupService {
   }
 
   private BackupReply lastGoodState(ReplicaStop stop) {
-    Ledger ledger = ((RangeMachine) requireNonNull(host.machine(stop.group()))).ledger();
+    LedgerState ledger =
+        ((RangeMachine) requireNonNull(host.machine(stop.group()))).ledger().state();
     String lacks =
         "range %d has stopped, since %s. The backup has it as of %s, and lacks that entry and all later ones"
             .formatted(stop.group(), stop.describe(), Instant.ofEpochMilli(ledger.timeMs()));
@@ -225,7 +227,7 @@ public final class BackupService {
   private void open(BackupRequest.Open request, Consumer<BackupReply> reply) {
     close(request.export());
     if (!(host.machine(request.range()) instanceof RangeMachine machine)
-        || !machine.ledger().bounds().contains(request.bounds().first())) {
+        || !machine.ledger().state().bounds().contains(request.bounds().first())) {
       reply.accept(new BackupReply.Failed(Status.MOVING, "this node has no such replica"));
       return;
     }
@@ -238,7 +240,7 @@ public final class BackupService {
     } else if (!request.salvage() && requireNonNull(host.view(request.range())).mayBeFromATrial()) {
       // Such a folder has the barrier's index too, with other content.
       reply.accept(busy("this replica has yet to hear from its peers"));
-    } else if (ledger.restoreState().isLoading()) {
+    } else if (ledger.state().restoreState().isLoading()) {
       reply.accept(
           new BackupReply.Failed(Status.CONFLICT, "a restore into this cluster has not finished"));
     } else if (exports.size() == MAX_EXPORTS) {
@@ -368,7 +370,7 @@ public final class BackupService {
     return command.items().stream().anyMatch(item -> !(item instanceof RestoreItem.OfRecord));
   }
 
-  private BackupReply replyTo(Outcome outcome, Ledger ledger) {
+  private BackupReply replyTo(Outcome outcome, LedgerState ledger) {
     if (outcome instanceof Outcome.Changed(Answer.Conflict conflict, _)) {
       return new BackupReply.Failed(Status.CONFLICT, conflict.message());
     }

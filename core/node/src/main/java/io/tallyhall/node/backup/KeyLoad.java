@@ -2,8 +2,8 @@ package io.tallyhall.node.backup;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Status;
-import io.tallyhall.ledger.Ledger;
-import io.tallyhall.ledger.ReadableRecords;
+import io.tallyhall.ledger.rules.ReadableRecords;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.node.backup.BackupRequest.Load;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.records.RecordImport;
@@ -28,7 +28,7 @@ final class KeyLoad {
 
   private boolean ending;
 
-  KeyLoad(Bounds bounds, Ledger ledger, RecordStore store) {
+  KeyLoad(Bounds bounds, LedgerState ledger, RecordStore store) {
     this.bounds = bounds;
     records = store.beginRestore(bounds, ledger.timeMs(), new ReadableRecords(ledger, bounds)::has);
   }

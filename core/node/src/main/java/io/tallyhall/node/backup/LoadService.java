@@ -2,7 +2,7 @@ package io.tallyhall.node.backup;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Status;
-import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.range.RangeMachine;
 import io.tallyhall.replication.host.ReplicaHost;
@@ -41,7 +41,7 @@ final class LoadService {
   }
 
   BackupReply loaded(BackupRequest.Loaded asked) {
-    Ledger ledger = ledgerWith(asked.range(), asked.bounds());
+    LedgerState ledger = ledgerWith(asked.range(), asked.bounds());
     return ledger == null
         ? NO_REPLICA
         : new BackupReply.Loaded(hasAll(asked.bounds()) || ledger.restoreState().isFinished());
@@ -60,7 +60,7 @@ final class LoadService {
   }
 
   private @Nullable BackupReply begin(BackupRequest.Load first) {
-    Ledger ledger = ledgerWith(first.range(), first.bounds());
+    LedgerState ledger = ledgerWith(first.range(), first.bounds());
     if (ledger == null) {
       return NO_REPLICA;
 
@@ -84,11 +84,11 @@ final class LoadService {
     return null;
   }
 
-  private @Nullable Ledger ledgerWith(long range, Bounds bounds) {
+  private @Nullable LedgerState ledgerWith(long range, Bounds bounds) {
     return host.machine(range) instanceof RangeMachine machine
             && bounds.contains(bounds.first())
-            && machine.ledger().bounds().covers(bounds)
-        ? machine.ledger()
+            && machine.ledger().state().bounds().covers(bounds)
+        ? machine.ledger().state()
         : null;
   }
 

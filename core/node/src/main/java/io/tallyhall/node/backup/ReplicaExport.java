@@ -8,7 +8,8 @@ import io.tallyhall.api.Status;
 import io.tallyhall.ledger.CommandRows;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
-import io.tallyhall.ledger.Version1;
+import io.tallyhall.ledger.command.RecordSink;
+import io.tallyhall.ledger.earlier.Version1;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.range.leader.StepBatch;
@@ -62,8 +63,8 @@ final class ReplicaExport {
     this.mergedAt = mergedAt;
     this.request = request;
     store = records;
-    bounds = ledger.bounds();
-    timeMs = ledger.timeMs();
+    bounds = ledger.state().bounds();
+    timeMs = ledger.state().timeMs();
     Position last = Collections.min(List.of(bounds.last(), request.bounds().last()));
     Bounds wanted = new Bounds(request.bounds().first(), last);
     stored = records.exportEnded(wanted, request.sinceMs(), timeMs);
@@ -83,7 +84,7 @@ final class ReplicaExport {
       Consumer<BackupReply> reply) {
     waiting = reply;
     LedgerImage image = ledger.freeze();
-    long nextSinceMs = ledger.nextRecordsFromMs();
+    long nextSinceMs = ledger.state().nextRecordsFromMs();
     environment.submitContained(
         Workers.Lane.FLUSH,
         "A range cannot be backed up",
@@ -146,7 +147,7 @@ final class ReplicaExport {
     if (tail.isEmpty()) {
       return new Encoded(timeMs, pieces, records, fault);
     }
-    Ledger.RecordSink sink =
+    RecordSink sink =
         (position, endedAtMs, payload, length) -> {
           if (request.bounds().contains(position)) {
             records.add(
@@ -165,7 +166,7 @@ final class ReplicaExport {
     }
     pieces.clear();
     copy.freeze().encode(pieces::add);
-    return new Encoded(copy.timeMs(), pieces, records, fault);
+    return new Encoded(copy.state().timeMs(), pieces, records, fault);
   }
 
   private void readNext(Encoded rest, Runnable sendStored) {

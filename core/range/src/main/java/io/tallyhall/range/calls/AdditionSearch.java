@@ -2,8 +2,8 @@ package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.ledger.EndedHold;
-import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.command.EndedHold;
+import io.tallyhall.ledger.command.KeyRecord;
 import io.tallyhall.storage.KeyRecords;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

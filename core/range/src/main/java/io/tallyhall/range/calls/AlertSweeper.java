@@ -3,13 +3,13 @@ package io.tallyhall.range.calls;
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
-import io.tallyhall.ledger.Accounts;
-import io.tallyhall.ledger.AlertCommand;
-import io.tallyhall.ledger.AlertRules;
-import io.tallyhall.ledger.WatchChain;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
+import io.tallyhall.ledger.command.AlertCommand;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.rules.WatchChain;
+import io.tallyhall.ledger.state.Accounts;
+import io.tallyhall.ledger.state.AlertTimes;
 import io.tallyhall.range.leader.AlertLine;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.PeriodOpener;
@@ -77,7 +77,7 @@ public final class AlertSweeper {
   private boolean visit(Account account) {
     looksLeft -= 1 + account.alerts().unsent().size();
     if (term.pipeline().owns(account.first())) {
-      if (AlertRules.nextLookMs(account) <= term.time().nowMs() && looking.size() < MOST_COMMANDS) {
+      if (AlertTimes.nextLookMs(account) <= term.time().nowMs() && looking.size() < MOST_COMMANDS) {
         look(account);
       }
       send(account);

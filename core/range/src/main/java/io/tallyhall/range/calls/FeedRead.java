@@ -8,8 +8,8 @@ import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.Status;
-import io.tallyhall.ledger.Ledger;
-import io.tallyhall.ledger.LineItem;
+import io.tallyhall.ledger.command.LineItem;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.ReadStep;
@@ -37,7 +37,7 @@ public final class FeedRead {
           null);
 
   private final LeaderTerm term;
-  private final Ledger ledger;
+  private final LedgerState ledger;
   private final RangeAttempt attempt;
   private final ReadFeed request;
 

@@ -6,9 +6,9 @@ import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.Labels;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadHistory;
-import io.tallyhall.ledger.LabelTotals;
-import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.command.LabelTotals;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.ReadStep;
@@ -30,7 +30,7 @@ public final class HistoryRead {
 
   private static @Nullable Answer inTurn(
       LeaderTerm term, RangeAttempt attempt, ReadHistory request) {
-    Ledger ledger = term.ledger();
+    LedgerState ledger = term.ledger();
     Position position = request.position();
     Account account = ledger.accounts().find(position, request.workspace());
     long sinceMs = request.by().oldestAt(ledger.timeMs());

@@ -3,15 +3,16 @@ package io.tallyhall.range.calls;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.ledger.Command;
-import io.tallyhall.ledger.HoldTerms;
-import io.tallyhall.ledger.HoldTurns;
-import io.tallyhall.ledger.Holds;
-import io.tallyhall.ledger.KeyRecord;
-import io.tallyhall.ledger.Ledger;
-import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.HoldTerms;
+import io.tallyhall.ledger.command.KeyRecord;
+import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.rules.ExpiryOrder;
+import io.tallyhall.ledger.rules.LoneJudge;
+import io.tallyhall.ledger.state.Holds;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.range.escrow.Claimant;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.LeaderContext;
@@ -53,7 +54,7 @@ public final class HoldSweeper {
   private final ProposalPipeline pipeline;
   private final OverdueHolds overdue;
   private final RangeTime time;
-  private final Ledger ledger;
+  private final LedgerState ledger;
   private final LeaderContext node;
   private final Escrow escrow;
   private final Predicate<Position> isCommitting;
@@ -134,7 +135,7 @@ public final class HoldSweeper {
     Position position = hold.position();
     Cost totals = hold.totals();
     Account account = ledger.accounts().get(position, hold.rank());
-    var turns = new HoldTurns(ledger, account, time.nowMs());
+    var turns = new ExpiryOrder(ledger, account, time.nowMs());
     skippedAny |= account.keepsOrder();
     if (awaitsAnnouncement(account)) {
       skippedAny = true;
@@ -153,7 +154,7 @@ public final class HoldSweeper {
     } else if (account.keepsOrder() || totals != null) {
       advancing.add(position.workspace());
     }
-    Account gathered = ledger.accountIfEndIsClaimed(hold, totals);
+    Account gathered = new LoneJudge(ledger).accountIfEndIsClaimed(hold, totals);
     // Totals that may come out short stay in the ledger as a waiting commit.
     skippedAny |=
         totals != null && (gathered != null || !hold.cost().covers(totals) || account.hasCredit());
@@ -239,7 +240,7 @@ public final class HoldSweeper {
     Account account = ledger.accounts().get(position, hold.rank());
     long grants = account.footprint().grants();
     if (grants * node.expiringAtOnce() > MOST_GRANT_VISITS
-        && new HoldTurns(ledger, account, time.nowMs()).mayCallAWallet(hold)) {
+        && new ExpiryOrder(ledger, account, time.nowMs()).mayCallAWallet(hold)) {
       Set<Position> underWay = costly.computeIfAbsent(position.workspace(), _ -> new HashSet<>());
       if (underWay.size() * grants >= MOST_GRANT_VISITS) {
         skippedAny = true;

@@ -5,7 +5,6 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadPlans;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
-import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Credit;
@@ -13,6 +12,7 @@ import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls without a key, which go to the workspace's home: checks, usage and limits. */
 public final class HomeCalls {
   private final LeaderTerm term;
-  private final Ledger ledger;
+  private final LedgerState ledger;
   private final Escrow escrow;
   private final PlanWork plans;
   private final Set<Position> changesInFlight = new HashSet<>();

@@ -6,11 +6,11 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
-import io.tallyhall.ledger.Hold;
-import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.command.Hold;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.state.LedgerState;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +44,7 @@ public final class RangeListings {
 
   private RangeListings() {}
 
-  public static Answer workspaces(Ledger ledger, Request.ListWorkspaces request) {
+  public static Answer workspaces(LedgerState ledger, Request.ListWorkspaces request) {
     List<Account> visited = new ArrayList<>();
     // A page ends only between hashes, because the cursor cannot point between their names.
     ledger
@@ -78,7 +78,7 @@ public final class RangeListings {
         request.withPurged() ? ledger.purgedPeriods().spans() : List.of());
   }
 
-  public static Answer holds(Ledger ledger, Request.ListHolds request) {
+  public static Answer holds(LedgerState ledger, Request.ListHolds request) {
     Account account = ledger.accounts().find(request.position(), request.workspace());
     if (account == null) {
       return HomeCalls.noSuchWorkspace();
@@ -118,7 +118,7 @@ public final class RangeListings {
         .toList();
   }
 
-  public static Answer allotments(Ledger ledger, long range, Request.ReadAllotments request) {
+  public static Answer allotments(LedgerState ledger, long range, Request.ReadAllotments request) {
     Account account = ledger.accounts().find(request.position(), request.workspace());
     if (account == null) {
       return HomeCalls.noSuchWorkspace();
@@ -140,7 +140,7 @@ public final class RangeListings {
   }
 
   /** The next range's first position, unless this one reaches {@code end}. */
-  static @Nullable Position after(Ledger ledger, Position end) {
+  static @Nullable Position after(LedgerState ledger, Position end) {
     Position last = ledger.bounds().last();
     return last.compareTo(end) < 0 ? last.next() : null;
   }

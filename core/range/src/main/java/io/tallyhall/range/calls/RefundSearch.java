@@ -2,8 +2,8 @@ package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.ledger.KeyRecord;
-import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.command.KeyRecord;
+import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.storage.KeyRecords;
 

@@ -2,14 +2,14 @@ package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.ledger.EndedHold;
-import io.tallyhall.ledger.KeyRecord;
-import io.tallyhall.ledger.RefundDoubts;
-import io.tallyhall.ledger.Refunds;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.command.EndedHold;
+import io.tallyhall.ledger.command.KeyRecord;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.rules.RefundDoubts;
+import io.tallyhall.ledger.rules.Refunds;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.storage.KeyRecords;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.ledger.Command;
-import io.tallyhall.ledger.Ledger;
-import io.tallyhall.ledger.SubjectCommand;
-import io.tallyhall.ledger.TablePart;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.SubjectCommand;
+import io.tallyhall.ledger.state.LedgerState;
+import io.tallyhall.ledger.state.TablePart;
 import io.tallyhall.range.leader.LeaderTerm;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ public final class RowSweeper {
   private static final int BATCHES_PER_TABLE = 2_000;
 
   private final LeaderTerm term;
-  private final Ledger ledger;
+  private final LedgerState ledger;
   private boolean logging;
 
   public RowSweeper(LeaderTerm term) {

@@ -14,17 +14,18 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
-import io.tallyhall.ledger.Ledger;
-import io.tallyhall.ledger.PartyBudgets;
-import io.tallyhall.ledger.SubjectCommand;
-import io.tallyhall.ledger.Subjects;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.command.SubjectCommand;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.rules.PartyBudgets;
+import io.tallyhall.ledger.state.LedgerState;
+import io.tallyhall.ledger.state.PartyClaims;
+import io.tallyhall.ledger.state.Subjects;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -65,7 +66,7 @@ public final class SubjectCalls {
   private static final int MOST_ROWS_OF_USAGE = 4_000;
 
   private final LeaderTerm term;
-  private final Ledger ledger;
+  private final LedgerState ledger;
   private final Escrow escrow;
   private final HomeCalls homeCalls;
 
@@ -92,7 +93,7 @@ public final class SubjectCalls {
     Per seen = Per.WORKSPACE;
     for (int limit : limits) {
       LimitSpec spec = account.limitSet().limit(limit).spec();
-      if (spec.per() != seen && PartyBudgets.applies(spec, party)) {
+      if (spec.per() != seen && PartyClaims.applies(spec, party)) {
         seen = spec.per();
         if (!term.ledger().subjects().has(account, party, seen)) {
           return term.node()
@@ -104,7 +105,7 @@ public final class SubjectCalls {
     return null;
   }
 
-  private static boolean isFull(Ledger ledger, Account account, Party party) {
+  private static boolean isFull(LedgerState ledger, Account account, Party party) {
     return ledger.subjects().isFull(account, party, Per.SUBJECT, ledger.timeMs())
         || ledger.subjects().isFull(account, party, Per.MEMBER, ledger.timeMs());
   }

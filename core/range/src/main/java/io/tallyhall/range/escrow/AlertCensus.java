@@ -1,12 +1,12 @@
 package io.tallyhall.range.escrow;
 
-import io.tallyhall.ledger.AlertCommand;
-import io.tallyhall.ledger.AlertRules;
-import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.command.AlertCommand;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.rules.AlertRules;
 import io.tallyhall.range.leader.LeaderTerm;
 import java.util.ArrayList;
 import java.util.List;

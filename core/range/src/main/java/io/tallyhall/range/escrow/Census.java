@@ -1,11 +1,11 @@
 package io.tallyhall.range.escrow;
 
-import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Standing;
 import io.tallyhall.ledger.budget.UsageRows;
+import io.tallyhall.ledger.state.Holds;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.tallyhall.range.escrow;
 
-import io.tallyhall.ledger.Command;
-import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
@@ -35,7 +35,7 @@ final class ClaimReceiver {
 
   private final ProposalPipeline pipeline;
   private final RangeTime time;
-  private final Ledger ledger;
+  private final LedgerState ledger;
   private final LeaderContext node;
   private final Home home;
   private final Exactness exactness;

@@ -3,12 +3,12 @@ package io.tallyhall.range.escrow;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.HoldTerms;
-import io.tallyhall.ledger.Ledger;
-import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.NumberedQueue;
+import io.tallyhall.ledger.command.HoldTerms;
+import io.tallyhall.ledger.command.PendingClaim;
+import io.tallyhall.ledger.state.LedgerState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +29,7 @@ record ExpiryMark(Position last, long beforeMs) {
   private static final int MOST_DUE_HOLDS = 4_096;
 
   /** Given that the claims before {@code sent} have been sent. */
-  static @Nullable ExpiryMark of(Ledger ledger, Account account, long sent) {
+  static @Nullable ExpiryMark of(LedgerState ledger, Account account, long sent) {
     long beforeMs = ledger.timeMs();
     List<HoldTerms> due = ledger.holds().due(account.first(), beforeMs, MOST_DUE_HOLDS);
     if (due == null) {

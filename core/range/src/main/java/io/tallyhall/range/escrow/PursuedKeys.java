@@ -1,7 +1,7 @@
 package io.tallyhall.range.escrow;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.command.Outcome;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -1,7 +1,7 @@
 package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Answer;
-import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.command.Command;
 import org.jspecify.annotations.Nullable;
 
 /**

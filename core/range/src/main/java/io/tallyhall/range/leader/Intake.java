@@ -4,7 +4,7 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.Prefetch;
-import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.storage.KeyRecords;
 import java.util.function.Predicate;
 
@@ -34,7 +34,7 @@ public final class Intake {
   private final LeaderContext node;
   private final RangeRefusals refusals;
   private final RangeTime time;
-  private final Ledger ledger;
+  private final LedgerState ledger;
   private final TimeGate gate;
   private final Starter starter;
   private final Backlog backlog;

@@ -2,12 +2,13 @@ package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.replication.Replica;
 
 /** The parts that all of a leader's work shares, for one range and one Raft term. */
 public record LeaderTerm(
     long range,
-    Ledger ledger,
+    LedgerState ledger,
     LeaderContext node,
     TermGuard guard,
     ProposalPipeline pipeline,
@@ -18,14 +19,15 @@ public record LeaderTerm(
     RangeRefusals refusals,
     Waits waits,
     long firstTicket) {
-  public static LeaderTerm begin(Ledger ledger, Replica replica, LeaderContext node) {
+  public static LeaderTerm begin(Ledger whole, Replica replica, LeaderContext node) {
+    LedgerState ledger = whole.state();
     var time = new RangeTime(ledger, replica, node);
     var waits = new Waits();
     var overdue = new OverdueHolds(ledger, time);
     var promised = new PromisedMemory();
     var guard = new TermGuard(node.containment(), replica, ledger.bounds());
     var pipeline =
-        new ProposalPipeline(ledger, replica, node, guard, time, waits, overdue, promised);
+        new ProposalPipeline(whole, replica, node, guard, time, waits, overdue, promised);
     PeriodOpener periods = new PeriodOpener(pipeline, time, node.calendar());
     return new LeaderTerm(
         replica.group(),

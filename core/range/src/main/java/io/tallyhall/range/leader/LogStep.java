@@ -1,6 +1,6 @@
 package io.tallyhall.range.leader;
 
-import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.command.Outcome;
 
 /**
  * Waits for a command or a read's place in the log. Exactly one of applied, abandoned and shed is

@@ -1,14 +1,14 @@
 package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.ledger.Holds;
-import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.state.Holds;
+import io.tallyhall.ledger.state.LedgerState;
 import java.util.Collection;
 
 /** Tells a leader whether holds that should have ended still count against a workspace's budget. */
 public final class OverdueHolds {
-  private final Ledger ledger;
+  private final LedgerState ledger;
   private final RangeTime time;
 
   /** A command submitted now comes after the end of every hold that expires by then. */
@@ -16,7 +16,7 @@ public final class OverdueHolds {
 
   private long soonestExpiryInFlightMs = Long.MAX_VALUE;
 
-  OverdueHolds(Ledger ledger, RangeTime time) {
+  OverdueHolds(LedgerState ledger, RangeTime time) {
     this.ledger = ledger;
     this.time = time;
   }

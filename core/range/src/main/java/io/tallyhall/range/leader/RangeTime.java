@@ -1,16 +1,16 @@
 package io.tallyhall.range.leader;
 
-import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.replication.Replica;
 
 /** The time that a range's leader goes by, which never falls behind what has been logged. */
 public final class RangeTime {
-  private final Ledger ledger;
+  private final LedgerState ledger;
   private final Replica replica;
   private final LeaderContext node;
   private long floorMs;
 
-  RangeTime(Ledger ledger, Replica replica, LeaderContext node) {
+  RangeTime(LedgerState ledger, Replica replica, LeaderContext node) {
     this.ledger = ledger;
     this.replica = replica;
     this.node = node;

@@ -1,7 +1,7 @@
 package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Answer;
-import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.command.Outcome;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.tallyhall.range.periods;
 
 import io.tallyhall.api.LimitSpec;
-import io.tallyhall.ledger.Version1;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Periods;
+import io.tallyhall.ledger.earlier.Version1;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.platform.Zones;
 import java.time.ZoneId;

@@ -1,12 +1,12 @@
 package io.tallyhall.range.plans;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.ledger.Accounts;
-import io.tallyhall.ledger.AlertRules;
-import io.tallyhall.ledger.Outcome;
-import io.tallyhall.ledger.PurgeCommand;
-import io.tallyhall.ledger.WorkspaceCommand;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.command.Outcome;
+import io.tallyhall.ledger.command.PurgeCommand;
+import io.tallyhall.ledger.command.WorkspaceCommand;
+import io.tallyhall.ledger.state.Accounts;
+import io.tallyhall.ledger.state.AlertTimes;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
 import java.util.HashSet;
@@ -120,7 +120,7 @@ final class DueChanges {
       Runnable change = () -> logChange(account, last, failed);
       if (!changes) {
         failed.run();
-      } else if (account.hasAlerts() && AlertRules.nextLookMs(account) <= nowMs) {
+      } else if (account.hasAlerts() && AlertTimes.nextLookMs(account) <= nowMs) {
         // A census would judge the periods since the change's instant by the old limits.
         change.run();
       } else {

@@ -3,8 +3,8 @@ package io.tallyhall.range.plans;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.ledger.PlanCommand;
-import io.tallyhall.ledger.StoredPlan;
+import io.tallyhall.ledger.command.PlanCommand;
+import io.tallyhall.ledger.command.StoredPlan;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import java.util.Objects;

@@ -1,10 +1,10 @@
 package io.tallyhall.range.plans;
 
 import io.tallyhall.api.Rules;
-import io.tallyhall.ledger.CalendarWalk;
-import io.tallyhall.ledger.WalletCommand;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.WalletOpener;
+import io.tallyhall.ledger.command.WalletCommand;
+import io.tallyhall.ledger.rules.CalendarWalk;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusTask;
 import io.tallyhall.range.escrow.Escrow;

@@ -12,7 +12,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.keys.KeyOutcome;
-import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.restore.WorkLine;
 import io.tallyhall.simulation.load.Inquiry;
 import io.tallyhall.simulation.world.Violation;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.tallyhall.simulation.refunds;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
-import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.restore.WorkLine;
 import java.util.stream.Stream;
 
 /** One key's work and its refund. The instants are the world's stamps. */

@@ -42,7 +42,7 @@ final class WatchedRange implements StateMachine {
   public void apply(byte[] command, @Nullable Object proposal) {
     int[] commands = {0};
     range.apply(command, proposal, () -> meetAnyBug(commands[0]++));
-    watch.noteTime(range.ledger().timeMs());
+    watch.noteTime(range.ledger().state().timeMs());
     if (proposal != null && range.hasPendingClaims()) {
       host.reached(FaultPoint.PENDING_CLAIM);
     }

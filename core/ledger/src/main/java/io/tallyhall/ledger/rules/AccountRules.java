@@ -1,0 +1,263 @@
+package io.tallyhall.ledger.rules;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.HolderName;
+import io.tallyhall.ledger.budget.SoftHolds;
+import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.command.AlertCommand;
+import io.tallyhall.ledger.command.BookCommand;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.CreditCommand;
+import io.tallyhall.ledger.command.Outcome;
+import io.tallyhall.ledger.command.PlanCommand;
+import io.tallyhall.ledger.command.PurgeCommand;
+import io.tallyhall.ledger.command.WalletCommand;
+import io.tallyhall.ledger.command.WorkspaceCommand;
+import io.tallyhall.ledger.limits.ChangeRule;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.state.Accounts;
+import io.tallyhall.ledger.state.Debts;
+import io.tallyhall.ledger.state.LedgerState;
+import java.math.BigInteger;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** What a command about a workspace, and not about a key, does to its account in this range. */
+final class AccountRules {
+  private final LedgerState ledger;
+  private final Accounts accounts;
+  private final Effects effects;
+
+  AccountRules(LedgerState ledger, Effects effects) {
+    this.ledger = ledger;
+    this.accounts = ledger.accounts();
+    this.effects = effects;
+  }
+
+  Outcome apply(Command.OnAccount command) {
+    Account before = accounts.find(command.home(), command.workspace());
+    if (before != null && isAChange(command) && ledger.changeAllowance().isSpentBy(before)) {
+      return Outcome.Plain.SHORT;
+    }
+    int forgotten = before == null ? 0 : before.limitSet().forgottenLimits();
+    Outcome outcome = applyHere(command);
+    Account account = accounts.find(command.home(), command.workspace());
+    if (account != null) {
+      if (changesOneBudget(command, account)) {
+        accounts.noteInstants(account);
+      } else {
+        accounts.measure(account);
+      }
+      if (isAChange(command)) {
+        ledger.changeAllowance().charge(account, account.wallets().weight());
+      }
+      if (!catchesUp(command)) {
+        AlertRules.review(ledger, account);
+      }
+    }
+    if (account != null && account.limitSet().forgottenLimits() > forgotten) {
+      ledger.histories().dropAllOf(account);
+    }
+    return outcome;
+  }
+
+  /** After an outage, dozens of these come ahead of one command that looks at all the alerts. */
+  private boolean catchesUp(Command.OnAccount command) {
+    return ledger.usesFormat8()
+        && command instanceof Command.Open open
+        && open.period().endMs() <= ledger.timeMs();
+  }
+
+  private static boolean isAChange(Command.OnAccount command) {
+    return command instanceof Command.Change
+        || command instanceof WorkspaceCommand
+        || (command instanceof WalletCommand && !(command instanceof WalletCommand.Counted));
+  }
+
+  private Outcome applyHere(Command.OnAccount command) {
+    Position home = command.home();
+    boolean here =
+        (command instanceof Command.Change
+                || (command instanceof Command.OfPlans && !(command instanceof PurgeCommand))
+                || command instanceof Command.Judge
+                || command instanceof Command.Expect
+                || command instanceof Command.Owe)
+            ? ledger.bounds().contains(home)
+            : ledger.bounds().overlaps(Bounds.ofWorkspace(home));
+    if (!here) {
+      return Outcome.Plain.MOVED;
+    }
+    Account found = accounts.find(home, command.workspace());
+    Account account =
+        found == null
+            ? accounts.blank(home, command.workspace(), ledger)
+            : withoutPurgedChanges(found);
+    switch (command) {
+      case Command.Change change -> {
+        return inOrder(
+            account,
+            ledger.timeMs(),
+            () ->
+                account.changeDueAtMs() <= ledger.timeMs()
+                    ? Outcome.Plain.SHORT
+                    : new LimitChanges(ledger, account, change).apply());
+      }
+      case WorkspaceCommand change -> {
+        long atMs =
+            change.cause() == WorkspaceCommand.Cause.DUE
+                ? account.changeDueAtMs()
+                : ledger.timeMs();
+        return inOrder(account, atMs, () -> new WorkspaceChanges(ledger, account, change).apply());
+      }
+      case PlanCommand.Asked(PlanChange asked) -> {
+        return requireNonNull(
+            RecordedChange.apply(ledger, account, asked, false, () -> ledger.plans().make(asked)));
+      }
+      case WalletCommand ofWallets -> {
+        return new WalletChanges(ledger, account).apply(ofWallets);
+      }
+      case CreditCommand credit -> {
+        return new CreditChanges(ledger, account, credit).apply();
+      }
+      case AlertCommand.Look look ->
+          AlertRules.review(ledger, account, look.counts(), look.limitSetVersion());
+      case AlertCommand.Forget forget -> {
+        if (account.hasAlerts()) {
+          accounts.edit(account).setAlerts(account.alerts().without(Set.copyOf(forget.ids())));
+        }
+      }
+      case PurgeCommand _ -> {
+        if (account.unpurgedFrom() != null) {
+          ledger.subjects().purgeSome(accounts.edit(account));
+        }
+      }
+      case BookCommand(_, _, Units used) ->
+          accounts.edit(account).caps().book(used.budget(), used.amount());
+      case PlanCommand.Applied done -> ledger.plans().finish(done);
+      case Command.Open open -> {
+        Account holder = accounts.edit(account);
+        holder.periods(open.limit()).noteKeptAtHomeFrom(open.keptAtHomeFromMs());
+        accounts.changePeriods(
+            holder, open.limit(), () -> holder.open(open.limit(), open.period(), ledger.timeMs()));
+      }
+      case Command.Adopt adopt -> {
+        Account holder = accounts.edit(account);
+        if (ledger.usesFormat6()) {
+          holder.noteLag(adopt.limitSet(), ledger.timeMs(), ChangeRule.of(ledger.usesFormat7()));
+        }
+        holder.adopt(adopt.limitSet());
+      }
+      case Command.Settle settle -> accounts.edit(account).settle(settle.limitSetVersion());
+      case Command.Give(_, _, HolderName peer, Units units) -> {
+        return transfer(
+            account, units.budget(), own -> own.give(peer, own.isGathered() ? 0 : units.amount()));
+      }
+      case Command.Round(_, _, Budget budget, long round, BigInteger given) -> {
+        return transfer(
+            account,
+            budget,
+            account.isHome()
+                ? own -> {
+                  if (round % 2 == 1
+                      || !ledger.usesFormat8()
+                      || !SoftHolds.keepGathered(account, budget.limit(), own)) {
+                    own.enterRound(round);
+                  }
+                }
+                : own -> {
+                  own.follow(account.holder().home(), round, given);
+                  account.tellWallet(budget.limit(), own);
+                });
+      }
+      case Command.Owe(_, _, Units(Budget budget, long total)) -> {
+        if (!account.has(budget)) {
+          return Outcome.Plain.NO_PERIOD;
+        }
+        Debts.raiseTo(accounts.edit(account), budget.limit(), budget.periodStartMs(), total);
+      }
+      case Command.Expect expect -> accounts.edit(account).expect(expect.overruns());
+      case Command.Judge judge ->
+          new ClaimCommands(ledger, effects).judge(accounts.edit(account), judge);
+      case Command.Copy copy ->
+          new ClaimCommands(ledger, effects).copy(accounts.edit(account), copy);
+      case Command.Receive(_, _, HolderName peer, Budget budget, BigInteger total) -> {
+        return transfer(
+            account,
+            budget,
+            own -> {
+              own.receive(peer, total);
+              if (ledger.usesFormat8() && account.isHome()) {
+                own.boundKnownWork();
+              }
+            });
+      }
+    }
+    return Outcome.Plain.DONE;
+  }
+
+  /** An account can outlast its purge. Done here, this covers the purges of earlier formats. */
+  private Account withoutPurgedChanges(Account account) {
+    if (!ledger.usesFormat8()
+        || account.changes().isEmpty()
+        || !account.limitSet().settings().life().isForgotten()) {
+      return account;
+    }
+    Account edited = accounts.edit(account);
+    edited.forgetChanges();
+    return edited;
+  }
+
+  /** Makes a change as of that instant, if it is past. */
+  private Outcome inOrder(Account before, long atMs, Supplier<Outcome> change) {
+    return ledger.asOf(
+        atMs,
+        () -> {
+          Outcome outcome = change.get();
+          Account home = requireNonNullElse(accounts.find(before.slot(), before.name()), before);
+          if (ledger.usesFormat7() && !home.order().isAnnounced()) {
+            accounts.edit(home).order().announce();
+          }
+          return outcome;
+        });
+  }
+
+  private Outcome transfer(Account account, Budget budget, Consumer<Allotment> action) {
+    if (!account.has(budget)) {
+      return Outcome.Plain.NO_PERIOD;
+    }
+    Account holder = accounts.edit(account);
+    accounts.changePeriods(
+        holder,
+        budget.limit(),
+        () -> action.accept(holder.touch(budget.limit(), budget.periodStartMs())));
+    return Outcome.Plain.DONE;
+  }
+
+  /**
+   * One entry may have such a command for each of thousands of limits, so each measures only its
+   * own. Credit of cluster format 6, which home's new period may bring, needs the whole measure.
+   */
+  private static boolean changesOneBudget(Command.OnAccount command, Account account) {
+    return !account.hasCredit()
+        && (command instanceof Command.Give
+            || (command instanceof Command.Open open && !mayBringCredit(open, account))
+            || command instanceof Command.Round
+            || command instanceof Command.Receive);
+  }
+
+  private static boolean mayBringCredit(Command.Open open, Account account) {
+    Limit limit = account.limitSet().limit(open.limit());
+    return account.isHome()
+        && limit.spec().extras().rollover() > 0
+        && account.wallets().openFor(limit) == null;
+  }
+}

@@ -1,0 +1,312 @@
+package io.tallyhall.ledger.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Periods;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.ClaimJudge;
+import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.claims.NumberedQueue;
+import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.Details;
+import io.tallyhall.ledger.command.Hold;
+import io.tallyhall.ledger.command.HoldTerms;
+import io.tallyhall.ledger.command.KeyRecord;
+import io.tallyhall.ledger.command.KeyState;
+import io.tallyhall.ledger.command.Outcome;
+import io.tallyhall.ledger.command.PendingClaim;
+import io.tallyhall.ledger.limits.Blame;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.state.Accounts;
+import io.tallyhall.ledger.state.Claims;
+import io.tallyhall.ledger.state.Debts;
+import io.tallyhall.ledger.state.Holds;
+import io.tallyhall.ledger.state.LedgerState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the three steps of a claim: the holder makes it, home judges it, the holder copies that.
+ */
+record ClaimCommands(
+    LedgerState ledger,
+    Accounts accounts,
+    Holds holds,
+    Claims claims,
+    Effects effects,
+    long timeMs,
+    boolean overageIsDebt,
+    boolean allowsForOutages,
+    Blame blame) {
+  ClaimCommands(LedgerState ledger, Effects effects) {
+    this(
+        ledger,
+        ledger.accounts(),
+        ledger.holds(),
+        ledger.claims(),
+        effects,
+        ledger.timeMs(),
+        ledger.isUpgraded(),
+        ledger.allowsForOutages(),
+        ledger.blame());
+  }
+
+  /** The store keeps a record an hour longer than it must, which covers an earlier copy. */
+  private static final long LATE_MS = 10_000;
+
+  /** Whether ending the hold would free budget that only home may have, or must count. */
+  static boolean freesGathered(Account account, HoldTerms hold, @Nullable Cost charged) {
+    if (account.isHome()) {
+      return false;
+    }
+    for (int limit : hold.limits()) {
+      Allotment own = account.periods(limit).find(hold.decidedAtMs());
+      if (own != null
+          && own.isGathered()
+          && (account.countsThroughHome(own)
+              || account
+                      .kind(limit)
+                      .paid(
+                          Use.END_HOLD,
+                          account.limitSet().amountOn(limit, hold.cost()),
+                          account.limitSet().amountOn(limit, charged),
+                          0)
+                  < 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** For a command that has just come out {@code SHORT}. Home judges its own keys at once. */
+  Outcome claim(Command.MayClaim mayClaim) {
+    Position position = mayClaim.position();
+    Account account;
+    PendingClaim pending;
+    if (mayClaim.command() instanceof Command.OnNewKey onNewKey) {
+      account = accounts.get(position, onNewKey.rank());
+      pending = PendingClaim.of(account, onNewKey, timeMs);
+    } else if (mayClaim.command() instanceof Command.Refund refund) {
+      account = accounts.get(position, refund.rank());
+      pending = Refunds.claimOf(account, refund, timeMs);
+    } else if (mayClaim.command() instanceof Command.Grow grow && !isDue(position)) {
+      Hold hold = requireNonNull(holds.get(position));
+      account = accounts.get(position, hold.rank());
+      pending = PendingClaim.ofGrowth(account, hold, grow.size());
+    } else {
+      HoldTerms hold = requireNonNull(holds.terms(position));
+      account = accounts.get(position, hold.rank());
+      long endsAtMs = account.keepsOrder() ? holds.endOf(hold, timeMs) : timeMs;
+      pending = PendingClaim.of(account, hold, mayClaim.command(), timeMs, endsAtMs);
+    }
+    if (pending.details() != null) {
+      Verdict ofParty =
+          budgetsOf(account, pending).judge(pending.claim(), Verdict.GRANTED, position);
+      if (ofParty == null) {
+        return Outcome.Plain.UNSETTLED;
+      } else if (ledger.usesFormat7()
+          && pending.claim().kind() == Claim.Kind.GROWTH
+          && ofParty.kind() == Verdict.Kind.DENIED) {
+        return Outcome.Plain.NOT_GROWN;
+      }
+      pending = pending.limitedBy(ofParty, account.limitSet());
+    }
+    if (!account.isHome()) {
+      claims.add(account, pending);
+      return pending;
+    }
+    Account home = accounts.edit(account);
+    Verdict verdict = judge(home, pending.claim(), mayClaim.grounds());
+    copy(home, pending, verdict);
+    if (!home.isShared() && home.limitSet().hasWallets()) {
+      AlertRules.review(ledger, home);
+    }
+    return new Outcome.Judged(pending, verdict);
+  }
+
+  private PartyBudgets budgetsOf(Account account, PendingClaim pending) {
+    return new PartyBudgets(ledger, account, Details.partyOf(pending.details()));
+  }
+
+  private boolean isDue(Position hold) {
+    return requireNonNull(holds.terms(hold)).expiresAtMs() <= timeMs;
+  }
+
+  /** Only the holder's next claim is judged, so a repeat keeps its stored verdict. */
+  void judge(Account home, Command.Judge judge) {
+    NumberedQueue<Verdict> verdicts = claims.editVerdicts(home, judge.holder());
+    verdicts.dropBefore(judge.copied());
+    long number = judge.first();
+    for (Claim claim : judge.claims()) {
+      if (number++ == verdicts.next()) {
+        verdicts.add(judge(home, claim, judge.grounds()));
+      }
+    }
+  }
+
+  /** Adding to a debt also repays it with whatever the claim has freed. */
+  private Verdict judge(Account home, Claim claim, DenialGrounds grounds) {
+    var turns = new ExpiryOrder(ledger, home, timeMs);
+    if (allowsForOutages
+        && claim.kind() == Claim.Kind.SETTLEMENT
+        && claim.lines().stream().anyMatch(line -> isForgotten(home, claim, line))) {
+      return judgeRemembered(home, claim, grounds);
+    } else if (ledger.usesFormat6()
+        && !claim.kind().isOnHold()
+        && claim.refund() == null
+        && namesAReplacedLimit(home.limitSet(), claim)) {
+      return Verdict.AGAIN;
+    } else if (turns.mustWait(claim, grounds)) {
+      return Verdict.AGAIN;
+    }
+    if (!isReadyFor(home, claim, grounds)) {
+      return Verdict.AGAIN;
+    }
+    Verdict verdict = ClaimJudge.decide(home, claim, grounds.at(timeMs), blame, timeMs);
+    if (ledger.usesFormat8()) {
+      verdict = ClaimJudge.boundingSoftHolds(home, claim, grounds.at(timeMs), verdict);
+    }
+    if ((home.hasCredit() && cameAfterItsCredit(home, claim, verdict))
+        || (verdict.kind() == Verdict.Kind.GRANTED
+            && new Format7Overruns(ledger, home, timeMs).putOff(claim, grounds))) {
+      return Verdict.AGAIN;
+    }
+
+    if (verdict.kind() == Verdict.Kind.DENIED && claim.kind() == Claim.Kind.ADMISSION) {
+      AlertRules.noteDenial(ledger, home, claim.limit(verdict.deniedLine()), claim.timeMs());
+    }
+    var wallets = new WalletCalls(ledger, home);
+    boolean calledAWallet = false;
+    for (int i = 0; verdict.kind() == Verdict.Kind.GRANTED && i < claim.lines().size(); i++) {
+      int line = i;
+      long overage = verdict.overage(line);
+      calledAWallet |= wallets.count(claim, line, overage, () -> pay(home, claim, line, overage));
+    }
+    if (calledAWallet) {
+      wallets.finish();
+    }
+    if (claim.refund() != null && verdict.kind() == Verdict.Kind.GRANTED) {
+      Refunds.giveRoomBack(ledger, home, claim, claim.refund());
+    }
+    return verdict;
+  }
+
+  private boolean isReadyFor(Account home, Claim claim, DenialGrounds grounds) {
+    if (claim.kind().isOnHold()) {
+      return effects.prepare(home, claim, grounds.at(timeMs));
+    } else if (claim.refund() != null) {
+      return Refunds.prepare(ledger, home, claim, claim.refund());
+    }
+    return !claim.isOvertaken(home) && new WalletCalls(ledger, home).prepare(claim);
+  }
+
+  private void pay(Account home, Claim claim, int index, long overage) {
+    Claim.Line line = claim.lines().get(index);
+    int limit = line.limit();
+    Allotment pool = home.touch(limit, claim.timeMs());
+    home.kind(limit).payClaim(pool, claim.use(), line.held(), line.asked(), overage);
+    if (claim.talliesOn(home, limit)) {
+      pool.tallyClaim(claim.use(), line.held(), line.asked(), 1);
+    }
+    if (ledger.usesFormat8()) {
+      pool.boundKnownWork();
+    }
+    effects.countInWindow(home, limit, claim.use(), line.asked(), claim.timeMs(), claim.endsByMs());
+    if (overageIsDebt) {
+      Debts.add(ledger, home, limit, claim.timeMs(), home.kind(limit).billed(overage));
+    }
+  }
+
+  /** Whether new work may miss credit that has left its period since it was claimed. */
+  private boolean cameAfterItsCredit(Account home, Claim claim, Verdict verdict) {
+    return !claim.kind().isOnHold()
+        && claim.refund() == null
+        && claim.lines().stream()
+            .filter(line -> home.kind(line.limit()).isSoft() || !verdict.equals(Verdict.GRANTED))
+            .anyMatch(
+                line ->
+                    line.period().endMs() <= timeMs || !home.limitSet().limit(line.limit()).live());
+  }
+
+  /** Its successor may have taken over its usage, so new work must count there. */
+  private static boolean namesAReplacedLimit(LimitSet limitSet, Claim claim) {
+    for (Claim.Line line : claim.lines()) {
+      Limit limit = limitSet.limit(line.limit());
+      if (!limit.live()
+          && limitSet.settings().plan() != null
+          && limitSet.live(limit.name()) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Nothing can be admitted in such a period or read of it, so it has no pool to pay or refill. */
+  private boolean isForgotten(Account home, Claim claim, Claim.Line line) {
+    return Periods.isSettled(line.period(), timeMs)
+        && !home.hasPeriod(line.limit(), claim.timeMs());
+  }
+
+  private Verdict judgeRemembered(Account home, Claim claim, DenialGrounds grounds) {
+    List<Claim.Line> kept =
+        claim.lines().stream().filter(line -> !isForgotten(home, claim, line)).toList();
+    Verdict verdict =
+        judge(home, new Claim(claim.kind(), claim.timeMs(), 0, kept, claim.isTallied()), grounds);
+    return verdict.overages().isEmpty()
+        ? verdict
+        : new Verdict(
+            verdict.kind(),
+            0,
+            claim.lines().stream()
+                .map(line -> kept.contains(line) ? verdict.overage(kept.indexOf(line)) : 0L)
+                .toList());
+  }
+
+  void copy(Account account, Command.Copy copy) {
+    NumberedQueue<PendingClaim> queue = claims.pending(account);
+    if (copy.first() != queue.first() || copy.verdicts().size() > queue.size()) {
+      throw new AssertionError(
+          "%s does not fit claims %d to %d".formatted(copy, queue.first(), queue.next()));
+    }
+    List<PendingClaim> oldest = queue.from(copy.first());
+    for (int i = 0; i < copy.verdicts().size(); i++) {
+      claims.ofParties().remove(account, oldest.get(i));
+      copy(account, oldest.get(i), copy.verdicts().get(i));
+    }
+    claims.removeOldest(account, copy.verdicts().size());
+  }
+
+  private void copy(Account account, PendingClaim pending, Verdict verdict) {
+    Claim claim = pending.claim();
+    if (verdict.kind() == Verdict.Kind.GRANTED) {
+      effects.countPaid(account, claim, verdict);
+      if (claim.refund() != null) {
+        Refunds.count(ledger, account, pending, claim.refund());
+        AlertRules.review(ledger, account);
+      }
+    }
+    KeyState state = pending.stateAfter(verdict, account.limitSet());
+    if (state != null) {
+      if (pending.details() != null && verdict.kind() == Verdict.Kind.GRANTED) {
+        budgetsOf(account, pending)
+            .count(claim, state instanceof KeyRecord.Work work ? work.charged() : null);
+      }
+      // Most records take their decided_at from the time under which they are stored.
+      long storedAtMs = Math.min(timeMs, pending.madeAtMs());
+      if (allowsForOutages && timeMs - storedAtMs > LATE_MS) {
+        storedAtMs = timeMs;
+        if (PendingClaim.isRow(state, pending.details())) {
+          claims.noteLateRow(timeMs);
+        }
+      }
+      effects.become(pending.position(), pending.details(), state, storedAtMs);
+    }
+  }
+}

@@ -1,0 +1,289 @@
+package io.tallyhall.ledger.rules;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.CallBack;
+import io.tallyhall.ledger.budget.Evidence;
+import io.tallyhall.ledger.budget.LimitKind;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.claims.Ask;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.ClaimJudge;
+import io.tallyhall.ledger.claims.Needs;
+import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.command.Details;
+import io.tallyhall.ledger.command.Hold;
+import io.tallyhall.ledger.command.HoldTerms;
+import io.tallyhall.ledger.command.KeyRecord;
+import io.tallyhall.ledger.command.KeyState;
+import io.tallyhall.ledger.command.LineItem;
+import io.tallyhall.ledger.command.RecordCodec;
+import io.tallyhall.ledger.command.RecordSink;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.state.Debts;
+import io.tallyhall.ledger.state.Holds;
+import io.tallyhall.ledger.state.LedgerState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a decision does to a holder's counters and to its key. That is the same whether the holder
+ * made the decision alone or copies home's verdict; only who pays differs.
+ */
+public final class Effects {
+
+  private final LedgerState ledger;
+  private final Holds holds;
+  private final RecordSink records;
+  private final ByteWriter payload = new ByteWriter();
+
+  public Effects(LedgerState ledger, Holds holds, RecordSink records) {
+    this.ledger = ledger;
+    this.holds = holds;
+    this.records = records;
+  }
+
+  /** Pays from what is free here. */
+  public void countAlone(Account account, Ask ask, Verdict granted) {
+    countAlone(
+        account,
+        ask.use(),
+        ask.limits(),
+        ask.timeMs(),
+        ask.held(),
+        ask.asked(),
+        granted,
+        ask.endsByMs());
+  }
+
+  /** The same, for the commonest commands, which make no {@link Ask}. */
+  void countAlone(
+      Account account,
+      Use use,
+      int[] limits,
+      long timeMs,
+      @Nullable Cost held,
+      @Nullable Cost asked,
+      Verdict granted,
+      long endsByMs) {
+    LimitSet limitSet = account.limitSet();
+    if (limitSet.hasWallets() && account.isHome()) {
+      countBesideWallets(account, new Ask(use, limits, timeMs, held, asked, endsByMs), granted);
+      return;
+    }
+    for (int i = 0; i < limits.length; i++) {
+      int limit = limits[i];
+      long wasHeld = limitSet.amountOn(limit, held);
+      Allotment allotment = account.touch(limit, timeMs);
+      countLine(
+          account,
+          limit,
+          allotment,
+          use,
+          timeMs,
+          wasHeld,
+          limitSet.amountOn(limit, asked),
+          granted.overage(i));
+      countInWindow(account, limit, use, limitSet.amountOn(limit, asked), timeMs, endsByMs);
+      noteForAlerts(account, limit, allotment);
+    }
+  }
+
+  private void countBesideWallets(Account home, Ask ask, Verdict granted) {
+    boolean calledAWallet = false;
+    for (int i = 0; i < ask.lineCount(); i++) {
+      int limit = ask.limit(i);
+      long held = ask.held(home, i);
+      long asked = ask.asked(home, i);
+      long overage = granted.overage(i);
+      Allotment pool = home.touch(limit, ask.timeMs());
+      calledAWallet |=
+          new WalletCalls(ledger, home)
+              .count(
+                  ask,
+                  i,
+                  overage,
+                  () ->
+                      countLine(home, limit, pool, ask.use(), ask.timeMs(), held, asked, overage));
+      countInWindow(home, limit, ask.use(), asked, ask.timeMs(), ask.endsByMs());
+      noteForAlerts(home, limit, pool);
+    }
+    if (calledAWallet) {
+      new WalletCalls(ledger, home).finish();
+      // It may have changed another period's limit, or turned one final.
+      AlertRules.review(ledger, home);
+    }
+  }
+
+  private void countLine(
+      Account account,
+      int limit,
+      Allotment share,
+      Use use,
+      long timeMs,
+      long held,
+      long asked,
+      long overage) {
+    LimitKind kind = account.kind(limit);
+    kind.count(share, use, held, asked, overage);
+    if (!ledger.usesFormat8()) {
+      share.boundOverageAsEarlier(ledger.usesFormat7());
+    }
+    if (kind.billed(overage) > 0 && ledger.isUpgraded()) {
+      Debts.add(ledger, account, limit, timeMs, overage);
+    }
+    if (use == Use.END_HOLD) {
+      share.repay();
+      noteFreedCredit(account);
+    }
+  }
+
+  /** Home does so for every request that it grants, whoever holds the key. */
+  void countInWindow(Account home, int limit, Use use, long asked, long timeMs, long endsByMs) {
+    long windowMs = home.kind(limit).windowMs();
+    if (windowMs > 0 && !use.holds()) {
+      long entersAtMs = Math.min(endsByMs, Math.max(timeMs, ledger.timeMs()));
+      home.touch(limit, timeMs).addToWindow(asked, entersAtMs, windowMs);
+    }
+  }
+
+  /** For a granted claim. Home's pools have paid for it, and have got back what it frees. */
+  void countPaid(Account account, Claim claim, Verdict verdict) {
+
+    for (int i = 0; i < claim.lines().size(); i++) {
+      Claim.Line line = claim.lines().get(i);
+      account.open(line.limit(), line.period(), claim.timeMs(), ledger.timeMs());
+      Allotment allotment = account.touch(line.limit(), claim.timeMs());
+      LimitKind kind = account.kind(line.limit());
+      long workBefore = allotment.work();
+      kind.countClaim(allotment, claim.use(), line.held(), line.asked(), verdict.overage(i));
+      if (ledger.usesFormat8() && !claim.use().holds()) {
+        allotment.dropWork(
+            kind.billed(line.asked()) - (allotment.work() - workBefore),
+            claim.talliesOn(account, line.limit()));
+      }
+      if (!ledger.usesFormat8()) {
+        allotment.boundOverageAsEarlier(ledger.usesFormat7());
+      }
+      if (claim.talliesOn(account, line.limit())) {
+        allotment.tallyClaim(claim.use(), line.held(), line.asked(), -1);
+      }
+      account.tellWallet(line.limit(), allotment);
+      if (claim.use() == Use.END_HOLD) {
+        noteFreedCredit(account);
+      }
+      noteForAlerts(account, line.limit(), allotment);
+    }
+  }
+
+  /** Brings the key to that state. A record's retention begins at {@code endedAtMs}. */
+  <T extends KeyState> T become(Position key, @Nullable Details details, T state, long endedAtMs) {
+    switch (state) {
+      case Hold hold -> holds.put(hold);
+      case KeyRecord record -> {
+        if (record instanceof KeyRecord.HoldEnd) {
+          holds.remove(key);
+        }
+        (ledger.isUpgraded() ? record : record.asFormat2()).write(endedAtMs, details, payload);
+        store(record.positionFor(key), endedAtMs);
+        if (details != null) {
+          itemise(key, details, record.billed(), record.decidedAtMs());
+        }
+      }
+    }
+    return state;
+  }
+
+  /** As {@link #become}, for the commonest record, with no object made. */
+  void becomeCharged(Position key, @Nullable Details details, Cost cost) {
+    RecordCodec.writeCharge(cost, RecordCodec.writeDetails(details, payload));
+    store(key, ledger.timeMs());
+    itemise(key, details, cost, ledger.timeMs());
+  }
+
+  /** Likewise, for a hold with no report that covers its commit. */
+  void becomeCommitted(HoldTerms hold, Cost asked) {
+    holds.remove(hold.position());
+    RecordCodec.writeDetails(hold.details(), payload);
+    RecordCodec.writeWholeCommit(hold, asked, ledger.timeMs(), payload);
+    store(hold.position(), ledger.timeMs());
+    itemise(hold.position(), hold.details(), asked, hold.decidedAtMs());
+  }
+
+  private void itemise(
+      Position key, @Nullable Details details, @Nullable Cost work, long decidedAtMs) {
+    LineItem item = Details.itemOf(details);
+    if (item != null && work != null) {
+      ledger.histories().count(key, item, work, decidedAtMs, ledger);
+    }
+  }
+
+  private void noteForAlerts(Account account, int limit, Allotment share) {
+    if (account.hasAlerts()) {
+      AlertRules.noteCount(ledger, account, limit, share);
+    }
+  }
+
+  /** Before a hold's growth or end is judged. False if it cannot be judged yet. */
+  boolean prepare(Account account, Needs onHold, Evidence evidence) {
+    return new WalletCalls(ledger, account).prepare(onHold)
+        && callBackCredit(account, onHold, evidence);
+  }
+
+  private boolean callBackCredit(Account account, Needs onHold, Evidence evidence) {
+    if (!account.hasCredit() || isDeniedAnyway(account, onHold, evidence)) {
+      return true;
+    }
+    for (int i = 0; onHold.use().isAdmission() && i < onHold.lineCount(); i++) {
+      Allotment own = onHold.share(account, i);
+      // Another limit may yet deny the growth.
+      if (own != null
+          && !own.pool().credits().isLending()
+          && onHold.need(account, i) > own.free()) {
+        return false;
+      }
+    }
+    boolean known = true;
+    for (int i = 0; i < onHold.lineCount(); i++) {
+      CallBack.Result result =
+          new CallBack(account, evidence, ledger.timeMs())
+              .cover(
+                  onHold.limit(i),
+                  onHold.timeMs(),
+                  onHold.use(),
+                  onHold.held(account, i),
+                  onHold.asked(account, i));
+      known &= result != CallBack.Result.UNKNOWN;
+      if (result == CallBack.Result.MOVED) {
+        ledger.accounts().measure(account);
+      }
+    }
+    return known;
+  }
+
+  private boolean isDeniedAnyway(Account account, Needs onHold, Evidence evidence) {
+    return onHold.use().isAdmission()
+        && ClaimJudge.decide(
+                    account,
+                    onHold,
+                    CallBack.withAllThatIsLent(evidence),
+                    ledger.blame(),
+                    ledger.timeMs())
+                .kind()
+            == Verdict.Kind.DENIED;
+  }
+
+  /** What a hold gives back to an ended period may have to move on. */
+  private void noteFreedCredit(Account account) {
+    if (account.hasCredit()) {
+      ledger.accounts().noteDue(account);
+    }
+  }
+
+  private void store(Position position, long endedAtMs) {
+    records.put(position, endedAtMs, payload.array(), payload.size());
+    payload.clear();
+  }
+}

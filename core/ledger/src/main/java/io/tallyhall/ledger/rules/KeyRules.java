@@ -1,0 +1,215 @@
+package io.tallyhall.ledger.rules;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.SoftHolds;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.claims.Ask;
+import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.CommandRow;
+import io.tallyhall.ledger.command.Details;
+import io.tallyhall.ledger.command.Fit;
+import io.tallyhall.ledger.command.Hold;
+import io.tallyhall.ledger.command.KeyRecord;
+import io.tallyhall.ledger.command.Outcome;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.state.Accounts;
+import io.tallyhall.ledger.state.Claims;
+import io.tallyhall.ledger.state.LedgerState;
+import io.tallyhall.ledger.state.RestoreState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a command about a key within a ledger's bounds does, if this holder decides it alone. Those
+ * about an open hold are left to {@link HoldRules}.
+ */
+final class KeyRules {
+  private final LedgerState ledger;
+  private final Accounts accounts;
+  private final Claims claims;
+  private final Effects effects;
+  private final HoldRules holdRules;
+
+  KeyRules(LedgerState ledger, Effects effects) {
+    this.ledger = ledger;
+    this.effects = effects;
+    accounts = ledger.accounts();
+    claims = ledger.claims();
+    holdRules = new HoldRules(ledger, effects);
+  }
+
+  Outcome apply(CommandRow row) {
+    if (claims.isPending(row.position)) {
+      return Outcome.Plain.CLAIMED;
+    }
+    long timeMs = ledger.timeMs();
+    return switch (row.tag) {
+      case CHARGE -> charge(row, timeMs);
+      case RESERVE, OWNED_RESERVE -> admit(row, timeMs);
+      case RECORD, ADD_WORK -> recordWork((Command.RecordWork) row.onKey(), timeMs);
+      case CLOSE -> close(row, timeMs);
+      case REFUND -> Refunds.tryAlone(ledger, (Command.Refund) row.onKey());
+      default -> holdRules.apply(row, timeMs);
+    };
+  }
+
+  private Outcome charge(CommandRow charge, long timeMs) {
+    Cost cost = charge.cost();
+    if (charge.rank != 0 || cost.size() > 1 || ledger.holds().hasOverdue(charge.position, timeMs)) {
+      return admit(charge, timeMs);
+    } else if (accounts.chargeRows().tryCharge(charge.position, cost, timeMs)) {
+      effects.becomeCharged(charge.position, charge.details, cost);
+      return Outcome.Plain.AS_ASKED;
+    }
+    Outcome outcome = admit(charge, timeMs);
+    if (outcome == Outcome.Plain.AS_ASKED) {
+      accounts.chargeRows().remember(accounts.get(charge.position, 0), cost, timeMs);
+    }
+    return outcome;
+  }
+
+  private Outcome admit(CommandRow admit, long timeMs) {
+    Account account = accounts.edit(accounts.get(admit.position, admit.rank));
+    Use use = admit.isReserve() ? Use.HOLD : Use.CHARGE;
+    Cost cost = admit.cost();
+    int[] limits = account.limitSet().limitsOn(cost);
+    Ask ask = new Ask(use, limits, timeMs, null, cost);
+    if (account.changeDueAtMs() <= timeMs || needsALaterTime(account, admit.position, ask)) {
+      return Outcome.Plain.UNSETTLED;
+    } else if (limits.length == 0) {
+      return Outcome.Plain.NO_LIMIT;
+    } else if (account.limitSet().isSuspended()) {
+      var denied = KeyRecord.Denied.bySuspension(timeMs, admit.isReserve(), cost);
+      return effects.become(admit.position, admit.details, denied, timeMs);
+    }
+    if (use == Use.CHARGE && account.limitSet().needingAHold(cost) != null) {
+      return Outcome.Plain.NO_LIMIT;
+    }
+    boolean isFree =
+        !new Format7Overruns(ledger, account, timeMs).concern(limits)
+            && account.hasFree(use, limits, cost, timeMs)
+            && (use == Use.CHARGE
+                || !ledger.usesFormat8()
+                || SoftHolds.areWithinItsShare(account, limits, cost, timeMs));
+    if (!isFree || account.limitSet().hasUnpooled()) {
+      Outcome refusal = judge(admit, account, ask, isFree);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    effects.countAlone(account, use, limits, timeMs, null, cost, Verdict.GRANTED, Long.MAX_VALUE);
+    if (admit.isReserve()) {
+      hold(admit, account, limits, timeMs);
+    } else {
+      effects.becomeCharged(admit.position, admit.details, cost);
+    }
+    return Outcome.Plain.AS_ASKED;
+  }
+
+  /**
+   * A refund tells a key's span and limits by its time, so a change ends its millisecond's keys.
+   */
+  private boolean needsALaterTime(Account account, Position key, Ask ask) {
+    long timeMs = ask.timeMs();
+    return account.limitSet().liesInAClosedSpan(ask.limits(), timeMs)
+        || (ledger.usesFormat7() && account.hasSwitchedAt(timeMs))
+        || new WalletCalls(ledger, account).awaitsTheNextEntry(ask)
+        || new ExpiryOrder(ledger, account, timeMs).waitsForAHold(key, ask, timeMs);
+  }
+
+  private void hold(CommandRow reserve, Account account, int[] limits, long timeMs) {
+
+    Period[] periods = new Period[limits.length];
+    for (int i = 0; i < limits.length; i++) {
+      periods[i] = account.peek(limits[i], timeMs).period();
+    }
+    Hold hold =
+        new Hold(
+            reserve.position,
+            reserve.rank,
+            reserve.key,
+            reserve.owner,
+            reserve.cost(),
+            limits,
+            List.of(periods),
+            timeMs,
+            timeMs + reserve.ttlMs,
+            null,
+            reserve.details);
+    effects.become(reserve.position, reserve.details, hold, timeMs);
+  }
+
+  /** Null if it fits, and its subject and member have then paid. */
+  private @Nullable Outcome judge(CommandRow admit, Account account, Ask ask, boolean isFree) {
+    long timeMs = ask.timeMs();
+    if (account.limitSet().needingMoreThan(Details.partyOf(admit.details), admit.cost()) != null) {
+      return Outcome.Plain.NO_LIMIT;
+    } else if (!isFree && !account.hasPeriods(ask.limits(), timeMs)) {
+      return Outcome.Plain.NO_PERIOD;
+    }
+    PartyBudgets own = new PartyBudgets(ledger, account, Details.partyOf(admit.details));
+    Verdict verdict =
+        own.judge(
+            ask,
+            isFree ? Verdict.GRANTED : new LoneJudge(ledger).judgeAlone(account, ask, admit.proof),
+            admit.position);
+    if (verdict == null) {
+      return Outcome.Plain.UNSETTLED;
+    } else if (verdict.kind() == Verdict.Kind.AGAIN) {
+      return Outcome.Plain.SHORT;
+    } else if (verdict.kind() == Verdict.Kind.GRANTED) {
+      own.count(ask, admit.cost());
+      return null;
+    }
+    int limit = ask.limit(verdict.deniedLine());
+    AlertRules.noteDenial(ledger, account, limit, timeMs);
+    long resetsAtMs = account.peek(limit, timeMs).period().endMs();
+    var denied = new KeyRecord.Denied(timeMs, admit.isReserve(), admit.cost(), limit, resetsAtMs);
+    return effects.become(admit.position, admit.details, denied, timeMs);
+  }
+
+  private Outcome recordWork(Command.RecordWork work, long timeMs) {
+    if (work.onlyNotesAReport()) {
+      return effects.become(work.position(), work.details(), work.record(timeMs), timeMs);
+    }
+    Account account = accounts.edit(accounts.get(work.position(), work.rank()));
+    Ask ask = Ask.of(account, Use.RECORD, work.cost(), timeMs);
+    if (ask.lineCount() == 0 || lacksItsParty(account, work)) {
+      return Outcome.Plain.NO_LIMIT;
+    } else if (!account.hasPeriods(ask.limits(), timeMs)) {
+      return Outcome.Plain.NO_PERIOD;
+    } else if (needsALaterTime(account, work.position(), ask)) {
+      return Outcome.Plain.UNSETTLED;
+    }
+    PartyBudgets own = new PartyBudgets(ledger, account, Details.partyOf(work.details()));
+    Verdict verdict =
+        own.judge(
+            ask, new LoneJudge(ledger).judgeAlone(account, ask, work.proof()), work.position());
+    if (verdict == null) {
+      return Outcome.Plain.UNSETTLED;
+    } else if (verdict.kind() == Verdict.Kind.AGAIN) {
+      return Outcome.Plain.SHORT;
+    }
+    effects.countAlone(account, ask, verdict);
+    Fit fit = Fit.of(work.cost(), ask, verdict, account.limitSet());
+    own.count(ask, fit.charged());
+    return effects.become(work.position(), work.details(), work.record(timeMs).with(fit), timeMs);
+  }
+
+  /** The limits may have changed since the leader checked the record. */
+  private boolean lacksItsParty(Account account, Command.RecordWork work) {
+    return ledger.usesFormat7()
+        && work.link() == null
+        && account.limitSet().needingMoreThan(Details.partyOf(work.details()), work.cost()) != null;
+  }
+
+  private Outcome close(CommandRow row, long timeMs) {
+    if (accounts.isEmpty() && ledger.restoreState().equals(RestoreState.NONE)) {
+      ledger.setRestoreState(RestoreState.HAS_CLOSED_KEYS);
+    }
+    return effects.become(row.position, row.details, new KeyRecord.Voided(timeMs), timeMs);
+  }
+}

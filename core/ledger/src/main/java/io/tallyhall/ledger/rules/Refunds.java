@@ -1,0 +1,140 @@
+package io.tallyhall.ledger.rules;
+
+import io.tallyhall.api.Party;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Refunded;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.Details;
+import io.tallyhall.ledger.command.KeyRecord;
+import io.tallyhall.ledger.command.Outcome;
+import io.tallyhall.ledger.command.PendingClaim;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.state.LedgerState;
+import io.tallyhall.ledger.state.PartyClaims;
+import io.tallyhall.ledger.subjects.Destination;
+import io.tallyhall.ledger.subjects.SubjectRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A refund is a claim. Home gives room back to the workspace's own limits when it judges it, and
+ * the copy counts it at the key's holder, subject and member.
+ */
+public final class Refunds {
+  private Refunds() {}
+
+  /**
+   * The limits that a key met. Its holder obeyed those of home's instant {@code beforeMs} when the
+   * key's millisecond began, and those of {@code afterMs} when it ended.
+   */
+  public static List<Integer> limitsOf(LimitSet limitSet, Cost cost, long beforeMs, long afterMs) {
+    List<Integer> ids = new ArrayList<>();
+    for (int i = 0; i < cost.size(); i++) {
+      int meter = cost.meter(i);
+      List<Limit> onMeter =
+          limitSet.remembered().stream().filter(limit -> limit.meter() == meter).toList();
+      metAmong(onMeter, beforeMs, afterMs).stream()
+          .filter(limit -> limit.spec().keepsWork())
+          .forEach(limit -> ids.add(limit.id()));
+    }
+    return ids;
+  }
+
+  /**
+   * From cluster format 7, no key follows a change in the same millisecond. An older key may have,
+   * but it always met some limit.
+   */
+  private static List<Limit> metAmong(List<Limit> limits, long beforeMs, long afterMs) {
+    List<Limit> before = standingAt(limits, beforeMs);
+    List<Limit> after = standingAt(limits, afterMs);
+    // A limit that was often deleted has forgotten when.
+    List<Limit> possible =
+        limits.stream().filter(limit -> limit.mayBeLiveFrom(beforeMs) <= afterMs).limit(1).toList();
+    return Stream.of(before, after).filter(met -> !met.isEmpty()).findFirst().orElse(possible);
+  }
+
+  private static List<Limit> standingAt(List<Limit> limits, long timeMs) {
+    return limits.stream().filter(limit -> limit.wasLiveAt(timeMs)).toList();
+  }
+
+  public static boolean hasPeriods(Account account, List<Integer> limits, long timeMs) {
+    return limits.stream().allMatch(limit -> account.hasPeriod(limit, timeMs));
+  }
+
+  /** {@code SHORT} makes a claim of it. */
+  static Outcome tryAlone(LedgerState ledger, Command.Refund refund) {
+    Account account = ledger.accounts().get(refund.position(), refund.rank());
+    List<Integer> needed =
+        ledger.usesFormat7()
+            ? PartyRefunds.withHeirs(account.limitSet(), refund.limits(), ledger.timeMs())
+            : refund.limits();
+    return hasPeriods(account, needed, ledger.timeMs())
+        ? Outcome.Plain.SHORT
+        : Outcome.Plain.NO_PERIOD;
+  }
+
+  static PendingClaim claimOf(Account account, Command.Refund refund, long timeMs) {
+    List<Claim.Line> lines =
+        refund.limits().stream()
+            .map(limit -> new Claim.Line(limit, account.peek(limit, timeMs).period(), 0, 0))
+            .toList();
+    Claim.Refund work = refund.work();
+    return new PendingClaim(
+        refund.position(),
+        new Claim(Claim.Kind.REFUND, timeMs, 0, lines, work, account.limitSet().hasWallets()),
+        new KeyRecord.Refund(
+            timeMs, work.billedAtMs(), work.cost(), refund.whole(), refund.isNamedByItsKey()),
+        refund.details());
+  }
+
+  /** False if a wallet is not yet ready for it. */
+  static boolean prepare(LedgerState ledger, Account home, Claim claim, Claim.Refund work) {
+    boolean isReady = true;
+    for (Claim.Line line : claim.lines()) {
+      if (work.in(home.limitSet().limit(line.limit()), line.period()).room() > 0) {
+        isReady &= new WalletCalls(ledger, home).prepareRefund(line, claim.timeMs());
+      }
+    }
+    return isReady;
+  }
+
+  static void giveRoomBack(LedgerState ledger, Account home, Claim claim, Claim.Refund work) {
+    for (Claim.Line line : claim.lines()) {
+      Limit limit = home.limitSet().limit(line.limit());
+      for (Claim.Bill bill : work.on(limit)) {
+        long room = line.period().contains(bill.timeMs()) ? bill.cost().on(limit.meter()) : 0;
+        if (room > 0
+            && limit.spec().isPooled()
+            && !new WalletCalls(ledger, home).refund(limit.id(), bill.timeMs(), room)) {
+          home.caps().giveBack(limit, room, claim.timeMs());
+        }
+      }
+    }
+  }
+
+  static void count(LedgerState ledger, Account account, PendingClaim pending, Claim.Refund work) {
+    // A replaced limit may have got credit back, which must move on.
+    ledger.accounts().noteDue(account);
+    Party party = Details.partyOf(pending.details());
+    for (Claim.Line line : pending.claim().lines()) {
+      Limit limit = account.limitSet().limit(line.limit());
+      Refunded refunded = work.in(limit, line.period());
+      if (limit.spec().isPooled()) {
+        account.touch(limit.id(), pending.claim().timeMs()).count(refunded);
+      } else if (PartyClaims.applies(limit.spec(), party)) {
+        SubjectRow row = ledger.subjects().of(account, party, limit.spec().per());
+        if (ledger.usesFormat7()) {
+          PartyRefunds.count(row, account, limit, work, pending.claim().timeMs());
+        } else {
+          Destination counted = Destination.of(account.limitSet(), limit, line.period());
+          row.count(counted.limit(), counted.period(), refunded);
+        }
+        ledger.subjects().store(row, account.limitSet(), ledger);
+      }
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.tallyhall.ledger.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.budget.WalletKeeper;
+import io.tallyhall.ledger.budget.WalletRoute;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.Needs;
+import io.tallyhall.ledger.state.LedgerState;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Brings the calls on keys to home's wallets. The account must be ready to be changed. */
+record WalletCalls(LedgerState ledger, Account account) {
+  /** Whether the call needs a wallet, and the workspace has called those enough for one entry. */
+  boolean awaitsTheNextEntry(Needs call) {
+    return ledger.callAllowance().isSpentBy(account)
+        && IntStream.range(0, call.lineCount())
+            .anyMatch(line -> call.route(account, line, ledger.timeMs()) == WalletRoute.BY_WALLET);
+  }
+
+  /** Before a call is judged. False if it must wait; any count that it needs has been asked for. */
+  boolean prepare(Needs call) {
+    if (awaitsTheNextEntry(call)) {
+      return false;
+    }
+    boolean isReady = true;
+    for (int line = 0; line < call.lineCount(); line++) {
+      WalletRoute route = call.route(account, line, ledger.timeMs());
+      if (route == WalletRoute.BY_WALLET || route == WalletRoute.AFTER_A_COUNT) {
+        requireNonNull(keeperOf(call.limit(line))).countOpenSpan();
+      }
+      if (route == WalletRoute.BY_WALLET && call.use() == Use.GROW) {
+        // The wallet works out its room, even if that then refuses it.
+        charge();
+      }
+      isReady &= !route.waits();
+    }
+    return isReady;
+  }
+
+  /**
+   * Counts one line of a granted call, and returns whether the wallet was called. If any was,
+   * {@link #finish} must follow the last line.
+   *
+   * @param inBudget enters it in this holder's allotment
+   */
+  boolean count(Needs call, int line, long overage, Runnable inBudget) {
+    int limit = call.limit(line);
+    WalletKeeper keeper = keeperOf(limit);
+    WalletRoute route = call.route(account, line, ledger.timeMs());
+    if (keeper != null && route == WalletRoute.BY_WALLET) {
+      keeper.count(limit, call.timeMs(), call.need(account, line) - overage, inBudget);
+    } else {
+      inBudget.run();
+    }
+    // A plain charge must leave the same state with a ChargeRows row as without.
+    if (call instanceof Claim || route != WalletRoute.BY_BUDGET) {
+      WalletKeeper.noteKey(account, limit, call.timeMs());
+    }
+    return route == WalletRoute.BY_WALLET;
+  }
+
+  /** Likewise before a refund gives room back in that period. */
+  boolean prepareRefund(Claim.Line line, long timeMs) {
+    Allotment pool = account.peek(line.budget());
+    WalletKeeper keeper = keeperOf(line.limit());
+    return !account.wallets().hasLeft(line.limit(), line.period())
+        && !account.wallets().isBehind(line.limit(), pool, timeMs)
+        && (keeper == null
+            || (!ledger.callAllowance().isSpentBy(account) && keeper.countOpenSpan()));
+  }
+
+  /** False if no wallet has that period. */
+  boolean refund(int limit, long billedAtMs, long amount) {
+    WalletKeeper keeper = keeperOf(limit);
+    if (keeper == null || !account.wallets().keepsOpen(limit, account.peek(limit, billedAtMs))) {
+      return false;
+    }
+    keeper.refund(limit, billedAtMs, amount);
+    finish();
+    return true;
+  }
+
+  void finish() {
+    ledger.accounts().measure(account);
+    charge();
+  }
+
+  private void charge() {
+    ledger.callAllowance().charge(account, account.wallets().weight());
+  }
+
+  private @Nullable WalletKeeper keeperOf(int limit) {
+    return WalletKeeper.of(account, account.limitSet().limit(limit), ledger.entryTimeMs());
+  }
+}

@@ -1,0 +1,102 @@
+package io.tallyhall.ledger.rules;
+
+import static java.util.stream.Collectors.toCollection;
+
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.AlertWatch;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Periods;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands a limit's watch on from each period to the next, so that one which lies within an outage is
+ * told as final too. From cluster format 7.
+ */
+public final class WatchChain {
+  private final List<AlertWatch> watches;
+  private final Set<Budget> waiting = new HashSet<>();
+
+  WatchChain(Account home, List<AlertWatch> known, long nowMs) {
+    watches = new ArrayList<>(known);
+    var ended =
+        new PriorityQueue<AlertWatch>(Comparator.comparingLong(it -> it.budget().periodStartMs()));
+    known.stream()
+        .filter(it -> it.lookAtMs() <= nowMs && endOf(home, it) <= nowMs)
+        .forEach(ended::add);
+    Set<Budget> watched =
+        known.stream().map(AlertWatch::budget).collect(toCollection(HashSet::new));
+    Set<Integer> limitsWithAGap = new HashSet<>();
+    while (!ended.isEmpty()) {
+      AlertWatch watch = ended.remove();
+      Limit limit = home.limitSet().limit(watch.budget().limit());
+      if (limitsWithAGap.contains(limit.id()) || lacksItsNextPeriod(home, watch, nowMs)) {
+        // A later period that was told already would be watched again when the chain reached it.
+        limitsWithAGap.add(limit.id());
+        waiting.add(watch.budget());
+        continue;
+      }
+      Period next = goesOn(watch, limit) ? nextPeriod(home, watch, nowMs) : null;
+      if (next != null && next.endMs() <= nowMs) {
+        Budget budget = new Budget(limit.id(), next.startMs());
+        if (watched.add(budget)) {
+          AlertWatch missed =
+              AlertWatch.of(budget, next.endMs(), home.peek(budget).pool().cap())
+                  .keeping(watch.percentagesOf(limit));
+          watches.add(missed);
+          ended.add(missed);
+        }
+      }
+    }
+  }
+
+  /** With one for each period that has ended unwatched. */
+  List<AlertWatch> watches() {
+    return watches;
+  }
+
+  /** Whether its period must not be told as final until home's leader has opened later ones. */
+  boolean holdsBack(AlertWatch watch) {
+    return waiting.contains(watch.budget());
+  }
+
+  public static boolean lacksItsNextPeriod(Account home, AlertWatch watch, long nowMs) {
+    return watch.lookAtMs() <= nowMs
+        && endOf(home, watch) <= nowMs
+        && goesOn(watch, home.limitSet().limit(watch.budget().limit()))
+        && nextPeriod(home, watch, nowMs) == null;
+  }
+
+  /** From when the limit has had its next period. */
+  public static long resumesAtMs(Account home, AlertWatch watch) {
+    return home.limitSet().limit(watch.budget().limit()).mayBeLiveFrom(endOf(home, watch));
+  }
+
+  private static boolean goesOn(AlertWatch watch, Limit limit) {
+    return limit.live() && !watch.percentagesOf(limit).isEmpty();
+  }
+
+  /** Null until that is stored. It passes over periods that can no longer be read. */
+  private static @Nullable Period nextPeriod(Account home, AlertWatch watch, long nowMs) {
+    long endMs = endOf(home, watch);
+    List<Period> later =
+        home.periods(watch.budget().limit()).periods().stream()
+            .filter(period -> endMs <= period.startMs() && period.startMs() <= nowMs)
+            .toList();
+    return later.size() >= Periods.READABLE
+            || (!later.isEmpty() && later.getFirst().startMs() <= resumesAtMs(home, watch))
+        ? later.getFirst()
+        : null;
+  }
+
+  private static long endOf(Account home, AlertWatch watch) {
+    return home.peek(watch.budget()).period().endMs();
+  }
+}

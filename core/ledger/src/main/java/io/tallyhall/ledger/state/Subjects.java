@@ -1,0 +1,189 @@
+package io.tallyhall.ledger.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.command.CommandRow;
+import io.tallyhall.ledger.command.Details;
+import io.tallyhall.ledger.command.HoldTerms;
+import io.tallyhall.ledger.command.RestoreItem;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.subjects.SubjectRow;
+import io.tallyhall.ledger.table.SegmentedTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a range's subjects and members. Each is kept encoded, so millions take no objects.
+ */
+public final class Subjects extends TablePart<Subjects> {
+  /** Encoded, for one limit's current and last period. */
+  private static final int BYTES_PER_LIMIT = 20;
+
+  private static final int PURGED_AT_ONCE = 1_000;
+
+  /** Spares {@link #isFull} its look-up in nearly every range. */
+  private boolean mayHaveLongRows;
+
+  Subjects() {
+    this(new SegmentedTable(), false);
+  }
+
+  private Subjects(SegmentedTable table, boolean mayHaveLongRows) {
+    super(ImageItem.SUBJECT, table);
+    this.mayHaveLongRows = mayHaveLongRows;
+  }
+
+  /** About what a new row of that party will add to {@link #heapBytes}. */
+  public static int heapBytesFor(Party party, int limits) {
+    return SegmentedTable.heapBytesFor(
+        Position.BYTES + party.subjectBytes().length + limits * BYTES_PER_LIMIT);
+  }
+
+  /** The middle row, if more heap than that lies beside its subject, which no split can divide. */
+  public Optional<Position> midpoint(long aboveBytes) {
+    return table
+        .midpoint()
+        .filter(row -> heapBytes() - table.heapBytesWithin(Bounds.ofSubject(row)) > aboveBytes);
+  }
+
+  public boolean has(Account account, Party party, Per level) {
+    return table.get(SubjectRow.positionOf(account, party, level)) != null;
+  }
+
+  /** See {@link SubjectRow#isFull}. */
+  public boolean isFull(Account account, Party party, Per level, long nowMs) {
+    if (!mayHaveLongRows || !party.names(level)) {
+      return false;
+    }
+    SubjectRow row = of(account, party, level);
+    row.dropStale(account.limitSet(), nowMs);
+    if (!row.isFull()) {
+      return false;
+    }
+    row.dropEndedOverrides(account.limitSet(), nowMs);
+    return row.isFull();
+  }
+
+  /** A copy of the row, or an empty one. */
+  public SubjectRow of(Account account, Party party, Per level) {
+    SubjectRow stored = get(SubjectRow.positionOf(account, party, level));
+    if (stored == null || !stored.isReadableBy(account.limitSet())) {
+      return SubjectRow.empty(account.slot().workspace(), account.rank(), party, level);
+    }
+    stored.follow(account.limitSet());
+    return stored;
+  }
+
+  public @Nullable SubjectRow get(Position position) {
+    ByteReader value = table.get(position);
+    return value == null ? null : SubjectRow.read(value);
+  }
+
+  /** Visits copies in order from {@code first}, for as long as the visitor returns true. */
+  public void scan(Position first, Predicate<SubjectRow> visitor) {
+    table.scan(first, value -> visitor.test(SubjectRow.read(value)));
+  }
+
+  /** First lets free room repay overage, and drops what can no longer be read. */
+  public void store(SubjectRow row, LimitSet limitSet, LedgerState ledger) {
+    row.repay(limitSet, ledger.claims().ofParties());
+    row.dropStale(limitSet, ledger.timeMs());
+    if (!ledger.usesFormat7()) {
+      row.squeeze(limitSet);
+    }
+    if (row.isEmpty()) {
+      table.remove(row.position());
+    } else if (!put(row, row.dueMs(limitSet, ledger.timeMs()))) {
+      // Only with thousands of limits from before cluster format 8, which bounds their number.
+      row.squeeze(limitSet);
+      put(row, row.dueMs(limitSet, ledger.timeMs()));
+    }
+  }
+
+  /** False if the row is too long. */
+  private boolean put(SubjectRow row, long dueMs) {
+    scratch.clear();
+    row.write(scratch);
+    if (scratch.size() > SegmentedTable.MAX_VALUE_BYTES) {
+      return false;
+    }
+    mayHaveLongRows |= scratch.size() > SubjectRow.FULL_COUNTERS;
+    table.put(row.position(), scratch, dueMs);
+    return true;
+  }
+
+  /** Loads the rows of those commands' subjects into the cache, with the misses overlapping. */
+  public void prefetch(CommandRow[] commands, int count, Holds holds) {
+    if (size() == 0) {
+      return;
+    }
+    Position[] rows = new Position[count];
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      CommandRow command = commands[i];
+      HoldTerms hold = command.isCommit() ? holds.terms(command.position) : null;
+      Party party = Details.partyOf(hold == null ? command.details : hold.details());
+      if (!party.isNone()) {
+        int rank = hold == null ? command.rank : hold.rank();
+        rows[found++] = party.rowAt(command.position.workspace(), rank, Per.SUBJECT);
+      }
+    }
+    table.prefetch(rows, 0, found);
+  }
+
+  @Override
+  public void join(ImageItem item, ImageReader image) {
+    SubjectRow row = SubjectRow.read(image.get());
+    LimitSet limitSet = limitsOf(row, image.into());
+    put(row, limitSet == null ? 0 : row.dueMs(limitSet, image.into().timeMs()));
+  }
+
+  /** Null if a restore has brought the row, and no account that it fits. */
+  public static @Nullable LimitSet limitsOf(SubjectRow row, LedgerState ledger) {
+    Account account = ledger.accounts().at(row.position(), row.rank());
+    return account != null && row.isReadableBy(account.limitSet()) ? account.limitSet() : null;
+  }
+
+  /** One step of dropping the workspace's rows from before its purge. */
+  public void purgeSome(Account account) {
+    List<SubjectRow> rows = new ArrayList<>();
+    scan(
+        requireNonNull(account.unpurgedFrom()),
+        row ->
+            row.position().workspace() == account.slot().workspace()
+                && rows.add(row)
+                && rows.size() <= PURGED_AT_ONCE);
+    account.setUnpurgedFrom(rows.size() > PURGED_AT_ONCE ? rows.removeLast().position() : null);
+    for (SubjectRow row : rows) {
+      if (row.rank() == account.rank() && !row.isRememberedBy(account.limitSet())) {
+        drop(row);
+      }
+    }
+  }
+
+  public void drop(SubjectRow row) {
+    table.remove(row.position());
+  }
+
+  @Override
+  public void restore(RestoreItem item, LedgerState ledger) {
+    if (item instanceof RestoreItem.OfSubject(String workspace, SubjectRow row, long dueMs)) {
+      Account account = ledger.accounts().find(row.position(), workspace);
+      put(row.ranked(account == null ? 0 : account.rank()), dueMs);
+    }
+  }
+
+  @Override
+  public Subjects cut(LedgerState ledger, Bounds upper, long generation) {
+    return new Subjects(table.cutAt(upper.first()), mayHaveLongRows);
+  }
+}

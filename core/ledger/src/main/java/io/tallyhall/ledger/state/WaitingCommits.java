@@ -1,0 +1,104 @@
+package io.tallyhall.ledger.state;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.limits.Cost;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commits that came in time and found their range short, at most one for each hold.
+ *
+ * <p>A commit waits for the holds that were overdue when it began to wait. That is never after its
+ * own hold's expiry, so it waits only for commits that began earlier, and the oldest for none.
+ */
+public final class WaitingCommits {
+  /** It has waited since {@code sinceMs}, whichever leader goes on with it. */
+  public record Kept(Position position, Cost asked, long sinceMs) {
+    void write(ByteWriter out) {
+      position.write(out);
+      asked.write(out);
+      out.varint(sinceMs);
+    }
+
+    static Kept read(ByteReader in) {
+      return new Kept(Position.read(in), Cost.read(in), in.varint());
+    }
+  }
+
+  private static final int BYTES_EACH = 220;
+
+  private static final Comparator<Kept> OLDEST_FIRST =
+      Comparator.comparingLong(Kept::sinceMs).thenComparing(Kept::position);
+
+  private final Map<Position, Kept> byKey = new HashMap<>();
+  private final Map<Long, TreeSet<Kept>> byWorkspace = new TreeMap<>();
+
+  public boolean isEmpty() {
+    return byKey.isEmpty();
+  }
+
+  public int size() {
+    return byKey.size();
+  }
+
+  public @Nullable Kept get(Position key) {
+    return isEmpty() ? null : byKey.get(key);
+  }
+
+  /** At most that many of each workspace, oldest first. */
+  public List<Kept> oldestOfEachWorkspace(int most) {
+    List<Kept> oldest = new ArrayList<>();
+    byWorkspace.values().forEach(commits -> commits.stream().limit(most).forEach(oldest::add));
+    return oldest;
+  }
+
+  /** When that workspace's oldest began to wait, or the greatest long. */
+  long oldestSinceMs(Position workspace) {
+    TreeSet<Kept> commits = byWorkspace.get(workspace.workspace());
+    return commits == null ? Long.MAX_VALUE : commits.first().sinceMs;
+  }
+
+  public List<Kept> all() {
+    return oldestOfEachWorkspace(Integer.MAX_VALUE);
+  }
+
+  long heapBytes() {
+    return (long) byKey.size() * BYTES_EACH;
+  }
+
+  /** A commit that comes out short again keeps its turn. */
+  public void keep(Kept commit) {
+    if (byKey.putIfAbsent(commit.position, commit) == null) {
+      byWorkspace
+          .computeIfAbsent(commit.position.workspace(), _ -> new TreeSet<>(OLDEST_FIRST))
+          .add(commit);
+    }
+  }
+
+  void remove(Position key) {
+    Kept commit = isEmpty() ? null : byKey.remove(key);
+    if (commit != null) {
+      byWorkspace.computeIfPresent(
+          key.workspace(),
+          (_, commits) -> commits.remove(commit) && commits.isEmpty() ? null : commits);
+    }
+  }
+
+  /** Hands over the commits from {@code first} on. */
+  void moveTo(WaitingCommits upper, Position first) {
+    for (Kept commit : all()) {
+      if (commit.position.compareTo(first) >= 0) {
+        remove(commit.position);
+        upper.keep(commit);
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.tallyhall.restore;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.limits.ChangeRule;
+import io.tallyhall.ledger.limits.WorkspaceSettings;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * What the logs say of the beginning of a workspace that had no limit in the backup. It got the
+ * default plan if a call came before its first PUT, and that call may be in no log.
+ */
+final class SignUp {
+  enum Verdict {
+    GOT_THE_PLAN,
+
+    WENT_WITHOUT,
+    UNKNOWN
+  }
+
+  /** Of the first logged work or release; {@link Answer#NEVER} if there is none. */
+  final long firstCallMs;
+
+  /** Whether an answer since the backup has a version that only the default plan gives. */
+  final boolean isShownByAVersion;
+
+  private final MissingChanges.Clocks clocks;
+  private final List<WorkLine> calls;
+
+  /** Of single limits, since the backup, and in the order in which they were sent. */
+  private final List<ChangeLine> changes;
+
+  private final long firstOverrideMs;
+
+  SignUp(List<WorkLine> calls, List<LoggedChange> log, MissingChanges.Clocks clocks) {
+    this.calls = calls;
+    this.clocks = clocks;
+    long sinceMs = Math.max(clocks.imageMs(), clocks.restoredAtMs()) - clocks.errorMs();
+    firstCallMs = calls.stream().mapToLong(WorkLine::timeMs).min().orElse(Answer.NEVER);
+    changes =
+        LoggedChange.only(ChangeLine.class, log)
+            .filter(line -> line.isDated() && line.timeMs() >= sinceMs)
+            .sorted(Comparator.comparingLong(ChangeLine::sentAtMs))
+            .toList();
+    isShownByAVersion =
+        LongStream.concat(
+                changes.stream().mapToLong(ChangeLine::version),
+                LoggedChange.only(WorkspaceLine.class, log)
+                    .filter(line -> line.timeMs() >= sinceMs)
+                    .mapToLong(WorkspaceLine::version))
+            .anyMatch(version -> version >= WorkspaceSettings.VERSION_OF_THE_DEFAULT);
+    firstOverrideMs =
+        LoggedChange.only(LoggedChange.OfOverride.class, log)
+            .mapToLong(LoggedChange.OfOverride::timeMs)
+            .filter(timeMs -> timeMs >= sinceMs)
+            .min()
+            .orElse(Answer.NEVER);
+  }
+
+  /** When it got the plan, if it did; {@link Answer#NEVER} if no line can have needed it. */
+  long atMs() {
+    return beganWithALoggedCall()
+        ? firstCallMs
+        : Math.max(clocks.imageMs(), firstChangeMs() - clocks.errorMs());
+  }
+
+  /** By the logs' times, which may be off. */
+  boolean beganWithALoggedCall() {
+    return firstCallMs <= firstChangeMs();
+  }
+
+  Verdict verdictOn(Plan plan, ChangeRule rule) {
+    if (changes.isEmpty()) {
+      return Verdict.GOT_THE_PLAN;
+    }
+    if (isShownByAVersion) {
+      return Verdict.GOT_THE_PLAN;
+    } else if (changes.stream().anyMatch(line -> rulesOut(plan, line, rule))) {
+      return Verdict.WENT_WITHOUT;
+    }
+    ChangeLine first = changes.getFirst();
+    boolean metItsLimit =
+        plan.limit(first.name()) != null
+            && changes.stream()
+                .filter(line -> line.name().equals(first.name()))
+                .noneMatch(
+                    line -> line.request() instanceof Request.PutLimit && line.version() <= 1);
+    if (metItsLimit
+        || Math.min(firstCallMs, firstOverrideMs) < first.sentAtMs() - clocks.errorMs()
+        || plan.limits().stream().anyMatch(limit -> isNeeded(limit.spec().meter()))) {
+      return Verdict.GOT_THE_PLAN;
+    }
+    // Before format 7 no answer shows the plan, and a denied call is in no log.
+    return Verdict.UNKNOWN;
+  }
+
+  private static boolean rulesOut(Plan plan, ChangeLine line, ChangeRule rule) {
+    return rule == ChangeRule.FORMAT_6
+        ? line.version() == 1 && plan.limit(line.name()) != null && !changesNothingOf(plan, line)
+        : line.version() > 0;
+  }
+
+  /** The workspace may have given the plan's limit a calendar of its own. */
+  private static boolean changesNothingOf(Plan plan, ChangeLine line) {
+    PlanLimit own = plan.limit(line.name());
+    return own != null
+        && line.request() instanceof Request.PutLimit put
+        && put.terms()
+            .equals(
+                own.with(own.spec().withCalendar(put.spec().timeZone(), put.spec().anchorMs())));
+  }
+
+  /** Whether a call used that meter before any logged PUT can have capped it. */
+  private boolean isNeeded(String meter) {
+    long cappedMs =
+        changes.stream()
+            .filter(
+                it ->
+                    it.request() instanceof Request.PutLimit put
+                        && put.spec().meter().equals(meter))
+            .mapToLong(line -> line.sentAtMs() - clocks.errorMs())
+            .findFirst()
+            .orElse(changes.getFirst().timeMs() + clocks.errorMs());
+    return calls.stream()
+        .anyMatch(call -> call.timeMs() < cappedMs && call.amounts().toMap().containsKey(meter));
+  }
+
+  private long firstChangeMs() {
+    return Math.min(
+        firstOverrideMs, changes.isEmpty() ? Answer.NEVER : changes.getFirst().sentAtMs());
+  }
+}

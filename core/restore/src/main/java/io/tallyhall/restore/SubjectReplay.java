@@ -1,0 +1,205 @@
+package io.tallyhall.restore;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.LimitKind;
+import io.tallyhall.ledger.budget.Refunded;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.subjects.Destination;
+import io.tallyhall.ledger.subjects.SubjectRow;
+import io.tallyhall.ledger.subjects.Undecided;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Makes the logged work, refunds and overrides of one subject or member again on its row, in the
+ * order of their times and each with the limits of its time.
+ */
+final class SubjectReplay {
+  /**
+   * @param source its line, or else its hold
+   * @param fitted the part of the {@code amount} that is known to be no overage
+   * @param covered the part of that which an open hold of the images had room for
+   * @param endsByMs after {@code timeMs} if it had a hold
+   */
+  record Bill(
+      Object source,
+      MergedBudget budget,
+      long timeMs,
+      long amount,
+      long fitted,
+      long covered,
+      long endsByMs) {}
+
+  /** Changes the row, given the limits that stand. */
+  interface Action {
+    void makeOn(SubjectRow row, LimitSet limits);
+  }
+
+  /** The row in the end, and by source and period how much of each bill fitted. */
+  record Result(SubjectRow row, Map<Bill, Long> fits) {}
+
+  private record Step(long timeMs, Action action) {}
+
+  private final LimitHistory history;
+  private final List<Step> changes = new ArrayList<>();
+  private final List<Step> refunds = new ArrayList<>();
+  final List<Bill> bills = new ArrayList<>();
+
+  /** By period, what the open holds of the images hold. */
+  final Map<MergedBudget, Long> imagedHolds = new LinkedHashMap<>();
+
+  final Set<MergedBudget> refunded = new LinkedHashSet<>();
+
+  /** By name, of the logged overrides that the backup lacks. */
+  final Map<String, Long> leastOverrides = new HashMap<>();
+
+  SubjectReplay(LimitHistory history) {
+    this.history = history;
+  }
+
+  /** Those in which anything happens. */
+  Stream<MergedBudget> periods() {
+    return Stream.of(
+            bills.stream().map(Bill::budget), imagedHolds.keySet().stream(), refunded.stream())
+        .flatMap(it -> it)
+        .distinct();
+  }
+
+  void addOverride(long timeMs, Action action) {
+    changes.add(new Step(timeMs, action));
+  }
+
+  void addRefund(long timeMs, MergedBudget budget, Refunded refund) {
+    refunded.add(budget);
+    refunds.add(
+        new Step(
+            timeMs,
+            (row, limits) -> {
+              Destination in = destinationOf(budget, limits);
+              row.count(in.limit(), in.period(), refund);
+            }));
+  }
+
+  /** Each hold ends before the next change. */
+  Result run(SubjectRow imaged) {
+    ByteWriter copy = new ByteWriter();
+    imaged.write(copy);
+    var result = new Result(SubjectRow.read(new ByteReader(copy.toArray())), new HashMap<>());
+    NavigableSet<Long> changesMs =
+        new TreeSet<>(history.timesOfChanges(Long.MIN_VALUE, Answer.NEVER));
+    changes.forEach(change -> changesMs.add(change.timeMs));
+    NavigableSet<Long> newRoomMs = new TreeSet<>(changesMs);
+    refunds.forEach(refund -> newRoomMs.add(refund.timeMs));
+    Map<MergedBudget, NavigableSet<Long>> fittedMs = timesOfFittedWork();
+    List<Step> steps = new ArrayList<>(changes);
+    List<Step> records = new ArrayList<>();
+    List<Step> doubtful = new ArrayList<>();
+    for (Bill bill : bills.stream().sorted(Comparator.comparingLong(Bill::timeMs)).toList()) {
+      Limit limit = history.latest().limit(bill.budget.limit);
+      long timeMs = bill.timeMs;
+      boolean mayWait = limit.spec().keepsWork() && bill.endsByMs > bill.timeMs;
+      // Lines are only roughly in order. What fitted with no new room since may have come first.
+      Long yieldsToMs =
+          limit.spec().keepsWork() && fittedMs.containsKey(bill.budget)
+              ? fittedMs
+                  .get(bill.budget)
+                  .lower(requireNonNullElse(newRoomMs.higher(timeMs), Answer.NEVER))
+              : null;
+      boolean yields = yieldsToMs != null && yieldsToMs >= timeMs;
+      if (bill.covered > 0) {
+        // The row has forgotten that hold, so other work would take its room.
+        count(result, bill, bill.covered, bill.covered, timeMs, history.setAt(0));
+      }
+      long atOnce = mayWait || yields ? bill.fitted : bill.amount;
+      steps.add(
+          new Step(
+              timeMs,
+              (_, limits) ->
+                  count(
+                      result,
+                      bill,
+                      atOnce - bill.covered,
+                      bill.fitted - bill.covered,
+                      timeMs,
+                      limits)));
+      if (atOnce < bill.amount && !mayWait) {
+        records.add(
+            new Step(
+                requireNonNull(yieldsToMs),
+                (_, limits) -> count(result, bill, bill.amount - atOnce, 0, timeMs, limits)));
+      } else if (atOnce < bill.amount) {
+        // It must not take the room of later work that is known to have fitted.
+        long endMs =
+            Math.min(requireNonNullElse(changesMs.higher(timeMs), bill.endsByMs), bill.endsByMs)
+                - 1;
+        doubtful.add(
+            new Step(
+                endMs, (_, limits) -> count(result, bill, bill.amount - atOnce, 0, endMs, limits)));
+      }
+    }
+    steps.addAll(records);
+    steps.addAll(doubtful);
+    steps.addAll(refunds);
+    steps.sort(Comparator.comparingLong(Step::timeMs));
+    for (Step step : steps) {
+      LimitSet limits = history.setAt(step.timeMs);
+      limits = result.row.isReadableBy(limits) ? limits : history.latest();
+      result.row.repay(limits, Undecided.NOTHING);
+      step.action.makeOn(result.row, limits);
+      result.row.repay(
+          result.row.isReadableBy(limits) ? limits : history.latest(), Undecided.NOTHING);
+    }
+    result.row.repay(history.latest(), Undecided.NOTHING);
+    return result;
+  }
+
+  private Map<MergedBudget, NavigableSet<Long>> timesOfFittedWork() {
+    Map<MergedBudget, NavigableSet<Long>> times = new HashMap<>();
+    for (Bill bill : bills) {
+      if (bill.fitted > bill.covered) {
+        times.computeIfAbsent(bill.budget, _ -> new TreeSet<>()).add(bill.timeMs);
+      }
+    }
+    return times;
+  }
+
+  private void count(
+      Result result, Bill bill, long amount, long fitted, long endedAtMs, LimitSet limits) {
+    Destination in = destinationOf(bill.budget, limits);
+    long room = result.row.room(in.limit(), in.period().endMs(), bill.timeMs);
+    boolean isSoft =
+        LimitKind.ofOneCounter(history.latest().limit(bill.budget.limit).spec()).isSoft();
+    result.fits.merge(bill, isSoft ? amount : Math.clamp(room, fitted, amount), Long::sum);
+    result.row.count(in.limit(), in.period(), Use.RECORD, 0, amount, fitted, bill.timeMs);
+    result.row.repayAsOf(in.limit(), in.period(), amount - fitted, endedAtMs);
+  }
+
+  /** A line's time may be a little before its limit's PUT. */
+  Destination destinationOf(MergedBudget budget, LimitSet limits) {
+    LimitSet knowing = budget.limit < limits.limits().size() ? limits : history.latest();
+    return Destination.of(knowing, knowing.limit(budget.limit), budget.period);
+  }
+
+  /** As that period reads in the end, with all that goes on in it. */
+  LimitUsage usage(Result result, MergedBudget budget, long timeMs) {
+    Destination in = destinationOf(budget, history.latest());
+    return result.row.usage(in.limit(), in.period(), timeMs, Undecided.NOTHING);
+  }
+}
