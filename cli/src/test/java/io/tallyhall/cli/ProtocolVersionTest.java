@@ -35,7 +35,15 @@ class ProtocolVersionTest {
   @Test
   void aLaterVersionIsServedInTheNodes(ProcessCluster cluster) throws IOException {
     try (Socket socket = connect(cluster)) {
-      assertThat(exchange(socket, hello(99))).matches(hello(4) + CLUSTER + EPOCH_AND_NAME);
+      assertThat(exchange(socket, hello(99))).matches(hello(5) + CLUSTER + EPOCH_AND_NAME);
+      assertThat(exchange(socket, LOOK_UP)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aClientOfRelease07IsServedInItsOwnVersion(ProcessCluster cluster) throws IOException {
+    try (Socket socket = connect(cluster)) {
+      assertThat(exchange(socket, hello(4))).matches(hello(4) + CLUSTER + EPOCH_AND_NAME);
       assertThat(exchange(socket, LOOK_UP)).isNotEmpty();
     }
   }
