@@ -28,6 +28,7 @@ final class AlertCustomer {
   private static final List<Integer> ALERT_AT = List.of(50, 90, 100, 150);
   private static final List<Integer> STAGES = List.of(50, 90, 99);
   private static final long SOFT_SIZE = 200;
+  private static final long NEVER_FITS = 100_000;
   private static final long TTL_MS = 600_000;
   private static final long MINUTE_MS = 60_000;
 
@@ -82,7 +83,8 @@ final class AlertCustomer {
 
   void spend() {
     String key = "k" + ++keys;
-    Amounts amounts = Amounts.of(METER, random.scaleBetween(1, 200));
+    long amount = random.chance(0.15) ? NEVER_FITS : random.scaleBetween(1, 200);
+    Amounts amounts = Amounts.of(METER, amount);
     boolean holds = random.chance(0.3);
     long start = world.stamp();
     callers.askUndated(
