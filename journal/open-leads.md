@@ -13,7 +13,6 @@ The bugs that are certain are in the [known issues](../docs/known-issues.md). Wh
 - A trial's folder may pass for a real one if the trial ran on 0.5.0, or if a merged range has forgotten its signatures. ([story](bugs/trial-folder-after-a-merge.md))
 - In seed 20762 of `be33916d` with `--lanes 0.4`, two nodes that were not its rivals gave one lane of a trial's folder a range, while its other lanes had rivals. No key of the trial was seen to count.
 - A split or merge under 0.6.0 may lose the mark of a `vouch` from during the upgrade.
-- Beside a trial that replaced disks, `status` may advise putting back the wrong disk. ([story](bugs/salvage-takes-trial-that-replaced-disks.md))
 - A pair that goes back to 0.5.0 and grows there has no guard against its old disks. ([story](single-or-replicated.md))
 - After a reboot, `init --existing` may accept an old folder whose seeds name only one peer.
 - A virtual machine that is reverted with its memory goes on from old state. The page of promises omits that, and the trial folders, where it says where they end.
@@ -21,31 +20,22 @@ The bugs that are certain are in the [known issues](../docs/known-issues.md). Wh
 ### Bills
 
 - Three conversions of amounts near 2^53 from 0.6.0 showed odd figures, which nobody traced.
-- By reading, hour-old gateway calls that make way can fill the queue to the disk, so that new calls are given up until the next write.
-- Just after a purge, a returning workspace's old grant key replayed `granted` and gave nothing. That was one run, with leaping clocks.
 - By reading, `Retry-After` takes a hold's expiry to free even the room of its reported work, so it can be early. It is always 5 for a subject's hold.
-- In seed 105097 of `21438b6c`, a restored cluster was backed up and restored again, and raised an empty period's `final` alert anew. It had the same id and figures, and another time. The nodes' zone tables differed.
 - In seed 105826 of `21438b6c`, the nodes' zone tables differed by seconds. After 60 idle hours, a limit with alerts opened an empty past period that began 1 s after the end of the one before. That one seems to have been dropped by then.
 - In seed 5210811 of `AgainstReferenceTest`, a replaced period with overage turned final sooner than in the reference, where a later raise would still repay it. ([story](reference.md#measured))
 - In seed 402 of `CallBackTest`, a split and an unsplit workspace left 120 units under different grants. ([story](exact-credit.md))
 - In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))
 - A benchmark beside 630 million keys counted answers that it did not expect, and did not say which. ([story](records-at-size.md))
 - In three upgrades from 0.6.0 under load, the credit of 15 workspaces was off by up to 473 units. That fits the bugs of 0.6.0, but none was traced.
-- A new anchor just before a period ends may miss what a split workspace spends of the old limit's next period.
-- A limit for each subject that is replaced and resumed in over 40 periods with no reset may forget idle users' oldest usage.
-- Late reports that meet over a thousand new limits may cost a subject with a full row some of its counters.
+- In a split workspace, a `record` that is resent after a vouch for an old disk may count its lost copy's credit or overage twice. That is from reading.
 
 ### Restores
 
 - After a backup of 0.6.0, an upgrade and a restore, a later refund gave other room than in the old cluster, in 3 of 1,500 random workspaces. Two of those had a take-back.
-- The feed may give a row twice if its reader's first pass after a restore takes over an hour. ([story](line-items.md))
 - A restored reserve may replay with the time of its first late report. ([story](promise-check-of-0.6.md))
 - The old cluster may still decide for a Java client that connected to the new one before its restore ended. ([story](lives.md))
 - A token whose revocation was not logged works again. ([story](bugs/restore-revives-revoked-tokens.md))
-- In three runs with extreme values, `restore --check` said that holds no longer fitted, though no caller ran during the backup.
-- A hold that is in no log is taken not to have existed, which guesses a bill near a cut.
 - Beside lost keys, a refund from the hour after the backup is named and dropped.
-- A salvage and a restore onto empty folders may leave the gateways' stored records behind, unbilled.
 - Damage in a backup can stay unseen for a day. ([story](direct-restore.md))
 
 ### Clients and the command line
@@ -68,7 +58,6 @@ A seed repeats its run only on the build that found it. The first four ran with 
 - Two seeds with lanes stalled beside a steady delay. ([story](lanes.md))
 - After an outage, a split workspace with credit could not be read for 12 minutes while `status` said `healthy`. A likely cause is fixed, but no run on real nodes has confirmed it. ([story](promise-check-of-0.6.md#the-stall))
 - With lanes, `status` once showed 22 ranges with no agreed time, and ready nodes had recovering replicas. ([story](release-checks-of-0.6.md))
-- If only a rebooted peer recalls a node's higher life, the two may not hear each other until a restart. ([story](lives.md))
 - Damaged records beside a dead node stop their whole range. ([story](bugs/damaged-records-beside-dead-node.md))
 - `status` may count too few unavailable ranges with relays, or beyond 64 idle ranges. Among 750 nodes, a third of its reads were stale. ([story](control-plane-under-load.md))
 - Reads of past usage delayed other workspaces by 2.1 s on a crowded machine. ([story](bugs/past-usage-reads-freeze-node.md))
@@ -78,7 +67,8 @@ A seed repeats its run only on the build that found it. The first four ran with 
 - Beside a split workspace with 2,500 limits with rollover, another tenant waited up to 2.5 s on one crowded core.
 - A drain was once refused just after a restart and a pause.
 - A frozen node left up to 11 calls unanswered. ([story](frozen-nodes.md))
-- One stalled workspace's gateway records may fill a node's memory for them, and delay those of others.
+- A later life at another address that only one rebooted peer recalls may still part two nodes. ([story](lives.md))
+- Once, a node whose peers were frozen did not say within 120 s that it doubted tokens. It did not recur in 14 rounds.
 
 ## Memory
 
@@ -87,25 +77,15 @@ A seed repeats its run only on the build that found it. The first four ran with 
 - An ended hold with a subject keeps its memory until its time to live is over, if one message is lost. ([story](bugs/released-holds-of-subjects-block-reserves.md))
 - A read of history has no bound in bytes.
 
-## Results that the manual only warns of
-
-Each may have a fix that nobody has tried. The [other warnings](weaker-promises.md#the-manual-of-060) are limits with a reason.
-
-- A caller's own key can collide with a scope's record key.
-- A split workspace can miss a threshold's alert if its limit is raised before the next count.
-- `export --at` omits limits that no longer reach that time, and `--require-final` omits deleted lifetime limits.
-
 ## Gaps in the tests
 
-- Only 8,000 new seeds have run on late builds of this release. Four of them failed because the simulation [asks too much](seeds-of-0.7.md#where-the-simulation-asks-too-much).
 - The Envoy settings have never run in Envoy, the image has never been built, and no pod has run.
 - The runs on 200 servers were made once each, before 0.6.0, and a day of their keys is extrapolated.
 - Nothing shows that a full disk gives up its expired keys on 0.6.0 or later. ([story](release-checks-of-0.6.md))
 - `BenchTest` failed twice on overloaded cores, and neither failure was traced.
-- `RestoreDifferentialTest` lets a restore with whole logs name limits as undetermined. ([story](changed-tests.md))
 - Seven simulated splits in ten are taken back within 4 s. ([story](changed-tests.md#the-audits-made-strict-again))
 - After a `vouch` for a range, simulated callers resend its `too_old` keys with a later date. So only `OldFolderTest` checks where the span of refused keys ends.
-- `RestoredCustomersTest` skips the `limit` of closed, empty rows, and the periods between a denied first call and the first work. Nine of 5,000 fresh workspaces fail it. ([story](restore-replay.md#measured))
+- `RestoredCustomersTest` skips the `limit` of closed, empty rows, and the periods between a denied first call and the first work. ([story](restore-replay.md#measured))
 - A restore's use of `PartyRefunds` has no test of its own.
 - No test upgrades a running cluster from 0.5.0.
 - The escrow model knows no reports, and no model has a crash with five voters or during a swap.
