@@ -37,7 +37,9 @@ def fails_as_expected(name: str, run: Run) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="cases to run; with none, only their list is checked")
+    parser.add_argument(
+        "names", nargs="*", help="cases to run; with none, only their list is checked"
+    )
     parser.add_argument("--all", action="store_true", help="run every case")
     arguments = parser.parse_args()
 
