@@ -29,16 +29,16 @@ public final class BackgroundResolver extends AddressResolverGroup<InetSocketAdd
       new ConcurrentHashMap<>();
 
   /** One entry for each node's name and port, if the name has several addresses. */
-  private final Map<InetSocketAddress, Turns> turns = new ConcurrentHashMap<>();
+  private final Map<InetSocketAddress, Rotation> rotations = new ConcurrentHashMap<>();
 
   /** Each connection takes the next address, since any may be down. */
-  private static final class Turns {
+  private static final class Rotation {
     private int taken;
 
     /** That of the last connection; null after one has failed. A node may listen on only one. */
     private @Nullable Class<?> family;
 
-    Turns(InetAddress first) {
+    Rotation(InetAddress first) {
       family = first.getClass();
     }
 
@@ -69,7 +69,7 @@ public final class BackgroundResolver extends AddressResolverGroup<InetSocketAdd
   }
 
   void note(InetSocketAddress remote, @Nullable InetAddress reached) {
-    Turns known = turns.get(remote);
+    Rotation known = rotations.get(remote);
     if (known != null) {
       known.note(reached);
     }
@@ -104,7 +104,7 @@ public final class BackgroundResolver extends AddressResolverGroup<InetSocketAdd
   InetAddress inTurn(InetSocketAddress remote, List<InetAddress> all) {
     return all.size() == 1
         ? all.get(0)
-        : turns.computeIfAbsent(remote, absent -> new Turns(all.get(0))).next(all);
+        : rotations.computeIfAbsent(remote, absent -> new Rotation(all.get(0))).next(all);
   }
 
   private <T> void complete(

@@ -38,7 +38,7 @@ public final class Backlog {
 
   private record Unwritten(FollowUp call, CompletableFuture<Void> safe) {}
 
-  private record Turn(
+  private record Pass(
       List<Path> files,
       List<FollowUp> stored,
       int tried,
@@ -50,11 +50,11 @@ public final class Backlog {
   private final Map<Request.Decide, Unwritten> unwritten = new ConcurrentHashMap<>();
   private final long mostUnwritten;
 
-  /** For a file, and the least for a turn, which has under twice as many. */
+  /** For a file, and the least for a pass, which has under twice as many. */
   private final int batchSize;
 
   private final FollowUpFiles files;
-  private @Nullable Turn turn;
+  private @Nullable Pass pass;
   private long nextWarningNanos = System.nanoTime();
 
   public Backlog(long heapBytes, Path dataFolder, LongSupplier freeDiskBytes) throws IOException {
@@ -137,15 +137,15 @@ public final class Backlog {
 
   /** Waits for the disk, but not for the cluster. Call it again and again. */
   public synchronized void turnRing(ClusterLink cluster) {
-    if (turn != null && turn.left.isDone()) {
-      turn = end(turn, cluster);
+    if (pass != null && pass.left.isDone()) {
+      pass = end(pass, cluster);
     }
-    if (turn == null && files.count() > 0) {
-      turn = begin(cluster);
+    if (pass == null && files.count() > 0) {
+      pass = begin(cluster);
     }
   }
 
-  private Turn begin(ClusterLink cluster) {
+  private Pass begin(ClusterLink cluster) {
     List<Path> read = new ArrayList<>();
     List<FollowUp> stored = new ArrayList<>();
     for (int i = files.count(); i > 0 && stored.size() < batchSize; i--) {
@@ -164,13 +164,13 @@ public final class Backlog {
     return tryOnce(read, stored, stored, cluster);
   }
 
-  private Turn tryOnce(
+  private Pass tryOnce(
       List<Path> read, List<FollowUp> stored, List<FollowUp> calls, ClusterLink cluster) {
-    return new Turn(read, stored, calls.size(), FollowUpTries.of(calls, cluster, this));
+    return new Pass(read, stored, calls.size(), FollowUpTries.of(calls, cluster, this));
   }
 
-  /** Returns the turn that must follow, if any. */
-  private @Nullable Turn end(Turn done, ClusterLink cluster) {
+  /** Returns the pass that must follow, if any. */
+  private @Nullable Pass end(Pass done, ClusterLink cluster) {
     List<FollowUp> left = List.copyOf(done.left.join().values());
     try {
       if (done.files.size() > 1 || left.isEmpty() || !left.equals(done.stored)) {
@@ -179,7 +179,7 @@ public final class Backlog {
       return null;
     } catch (IOException e) {
       warnOnceAMinute(e);
-      // The files stay whole, so on a full disk only a turn that ends all their calls frees them.
+      // The files stay whole, so on a full disk only a pass that ends all their calls frees them.
       return left.size() < done.tried ? tryOnce(done.files, done.stored, left, cluster) : null;
     }
   }

@@ -42,7 +42,7 @@ public record CallBack(Account home, Evidence evidence, long nowMs) {
     var current = new Place(heir, home.preview(heir.id(), nowMs));
     Allotment pool = current.allotment();
     boolean exact = home.knowsUsage(heir.id(), nowMs, evidence);
-    Handover back = back(old, current, exact ? pool.taken() : pool.mostTaken(), wanted);
+    CreditCarryover back = back(old, current, exact ? pool.taken() : pool.mostTaken(), wanted);
     long found = back.from().credits().shares() - old.pool().credits().shares();
     if ((!exact && !back.equals(back(old, current, 0, wanted)))
         || (home.isShared() && home.limitSet().hasEndedCredit(heir.id(), nowMs))
@@ -57,7 +57,7 @@ public record CallBack(Account home, Evidence evidence, long nowMs) {
     return Result.MOVED;
   }
 
-  private Handover back(Allotment old, Place current, long taken, long wanted) {
-    return Handover.back(old.pool(), current.spending(taken), wanted, nowMs);
+  private CreditCarryover back(Allotment old, Place current, long taken, long wanted) {
+    return CreditCarryover.back(old.pool(), current.spending(taken), wanted, nowMs);
   }
 }

@@ -104,9 +104,9 @@ public record Footprint(
             + (long) limit.successors().size() * SUCCESSOR_BYTES);
   }
 
-  static Footprint of(Purse purse) {
-    long bytes = Purse.BYTES + purse.wallet.footprintBytes();
-    return new Footprint(bytes, 0, 0, 0, purse.wallet.outlook().knownGrants(), 0);
+  static Footprint of(WalletSchedule schedule) {
+    long bytes = WalletSchedule.BYTES + schedule.wallet.footprintBytes();
+    return new Footprint(bytes, 0, 0, 0, schedule.wallet.outlook().knownGrants(), 0);
   }
 
   private static long textBytes(String name, LimitSpec spec) {

@@ -21,7 +21,7 @@ public record Takeovers(Account home) {
   public List<Limit> awaitingAWallet() {
     List<Limit> waiting = new ArrayList<>(0);
     for (Limit old : home.limitSet().remembered()) {
-      if (mayHaveGivenWay(old) && home.wallets().purseOf(old) == null && !from(old).isEmpty()) {
+      if (mayHaveGivenWay(old) && home.wallets().scheduleOf(old) == null && !from(old).isEmpty()) {
         waiting.add(old);
       }
     }

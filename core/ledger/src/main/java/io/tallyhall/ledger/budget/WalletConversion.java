@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * move of credit may be under way.
  */
 record WalletConversion(Account home, long nowMs) {
-  /** The key under which a {@link Handover} notes the size that it has rolled over. */
+  /** The key under which a {@link CreditCarryover} notes the size that it has rolled over. */
   private static final String OWN_SIZE = "";
 
   /** Who pays for some usage of one pool. The size pays for all that nothing else covers. */
@@ -140,7 +140,7 @@ record WalletConversion(Account home, long nowMs) {
             ? place.limit().spec().extras().rollover()
             : place.credits().rollover().upTo();
     boolean soft = home.kind(limit).isSoft();
-    Opening.OpeningTab tab =
+    Opening.OpeningPeriod spending =
         opening.add(
             new Terms(limit, periodOf(place), pool.size(), soft, rollover),
             new Usage(
@@ -149,14 +149,15 @@ record WalletConversion(Account home, long nowMs) {
             pool.granted() > 0 || endedCredit(pool, refunded) > 0);
     Payers work = payers(place, standing.used(), refunded);
     Payers all = payers(place, Math.min(pool.cap(), standing.used() + standing.held()), refunded);
-    tab.paidBySize(share(ownSize(pool), work.size, all.size));
-    tab.tookOver(pool.adjustments().takenOver());
-    tab.paidByEndedCredit(share(endedCredit(pool, refunded), work.endedCredit, all.endedCredit));
+    spending.paidBySize(share(ownSize(pool), work.size, all.size));
+    spending.tookOver(pool.adjustments().takenOver());
+    spending.paidByEndedCredit(
+        share(endedCredit(pool, refunded), work.endedCredit, all.endedCredit));
     grantsLeft(place.spending(0))
         .forEach(
             (key, whole) ->
                 noteGrant(
-                    tab,
+                    spending,
                     key,
                     pool.grants().getOrDefault(key, 0L),
                     share(
@@ -168,21 +169,22 @@ record WalletConversion(Account home, long nowMs) {
       Map<String, Long> lent = place.credits().lent().toMap();
       long rolled = requireNonNullElse(lent.remove(OWN_SIZE), 0L);
       lent.computeIfPresent(Credit.ROLLOVER_KEY, (_, amount) -> Math.max(0, amount - rolled));
-      tab.rolledOver(rolled);
-      lent.forEach(tab::lent);
+      spending.rolledOver(rolled);
+      lent.forEach(spending::lent);
     }
   }
 
   /** If a plain grant shares its key and its period with the balance, it pays first. */
-  private static void noteGrant(Opening.OpeningTab tab, String key, long plain, Opening.Share all) {
+  private static void noteGrant(
+      Opening.OpeningPeriod spending, String key, long plain, Opening.Share all) {
     long taken = all.used() + all.pledged();
     long credit = taken + all.spare() - plain;
     if (plain > 0) {
-      tab.paidByGrant(
+      spending.paidByGrant(
           key, false, share(plain, Math.min(plain, all.used()), Math.min(plain, taken)));
     }
     if (credit > 0) {
-      tab.paidByGrant(
+      spending.paidByGrant(
           key, true, share(credit, Math.max(0, all.used() - plain), Math.max(0, taken - plain)));
     }
   }

@@ -12,8 +12,8 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
   /** Asks at once for the usage that the events up to then will need. */
   public void askForCounts(long throughMs) {
     Wallets wallets = keeper.home.wallets();
-    boolean endsCredit = keeper.purse.wallet.outlook().creditEndsAtMs() <= throughMs;
-    keeper.places(keeper.purse.reachedMs, it -> !wallets.knowsUsage(it)).stream()
+    boolean endsCredit = keeper.schedule.wallet.outlook().creditEndsAtMs() <= throughMs;
+    keeper.places(keeper.schedule.reachedMs, it -> !wallets.knowsUsage(it)).stream()
         .filter(place -> wallets.keepsOpen(place.limit().id(), place.allotment()))
         .map(CreditPools.Place::allotment)
         .filter(
@@ -31,7 +31,7 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
    */
   public boolean advance(long throughMs, Allowance allowance) {
     boolean moved = false;
-    while (keeper.purse.isOpen()
+    while (keeper.schedule.isOpen()
         && !allowance.isSpentBy(keeper.home)
         && step(throughMs, allowance.isInForce())) {
       moved = true;
@@ -46,11 +46,11 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
 
   /** Before cluster format 8, each replaced period's end is a step, and begins a version. */
   private boolean step(long throughMs, boolean joinsEnds) {
-    Purse purse = keeper.purse;
+    WalletSchedule schedule = keeper.schedule;
     Limit live = keeper.heir();
-    long dueMs = purse.wallet.dueAtMs();
-    long quietThroughMs = Math.min(throughMs, purse.wallet.outlook().sourcesEndAtMs() - 1);
-    if (live != null && purse.wallet.outlook().current() == null) {
+    long dueMs = schedule.wallet.dueAtMs();
+    long quietThroughMs = Math.min(throughMs, schedule.wallet.outlook().sourcesEndAtMs() - 1);
+    if (live != null && schedule.wallet.outlook().current() == null) {
       long startMs = nextStartMs(live);
       if (startMs > throughMs) {
         return rollIdlePeriods(live, throughMs);
@@ -63,28 +63,31 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
       return false;
     }
     if (joinsEnds && dueMs <= quietThroughMs) {
-      purse.reachedMs = Math.max(purse.reachedMs, purse.wallet.endReplacedPeriods(quietThroughMs));
+      schedule.reachedMs =
+          Math.max(schedule.reachedMs, schedule.wallet.endReplacedPeriods(quietThroughMs));
     } else {
-      purse.reachedMs = Math.max(purse.reachedMs, dueMs);
-      purse.wallet.applyNextDue(purse.nextSpan());
+      schedule.reachedMs = Math.max(schedule.reachedMs, dueMs);
+      schedule.wallet.applyNextDue(schedule.nextSpan());
     }
-    purse.mayRest |= purse.wallet.outlook().current() == null;
+    schedule.mayRest |= schedule.wallet.outlook().current() == null;
     keeper.publish();
     return true;
   }
 
   private boolean rollIdlePeriods(Limit live, long throughMs) {
-    Purse purse = keeper.purse;
+    WalletSchedule schedule = keeper.schedule;
     for (IdleRun run : idleRuns) {
       if (run.limit() == live.id()
-          && run.span().contains(purse.reachedMs)
-          && !keeper.home.hasPeriod(live.id(), purse.reachedMs)
-          && run.span().startMs() == purse.reachedMs
+          && run.span().contains(schedule.reachedMs)
+          && !keeper.home.hasPeriod(live.id(), schedule.reachedMs)
+          && run.span().startMs() == schedule.reachedMs
           && run.span().endMs()
               <= Math.min(
-                  throughMs, keeper.home.periods(live.id()).gapAround(purse.reachedMs).endMs())) {
-        purse.wallet.rollIdlePeriods(run.periods(), live.size(), live.spec().extras().rollover());
-        purse.reachedMs = run.span().endMs();
+                  throughMs,
+                  keeper.home.periods(live.id()).gapAround(schedule.reachedMs).endMs())) {
+        schedule.wallet.rollIdlePeriods(
+            run.periods(), live.size(), live.spec().extras().rollover());
+        schedule.reachedMs = run.span().endMs();
         keeper.publish();
         return true;
       }
@@ -94,7 +97,7 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
 
   /** Of the next period to enter; {@link Answer#NEVER} until that is stored. */
   private long nextStartMs(Limit live) {
-    long reachedMs = keeper.purse.reachedMs;
+    long reachedMs = keeper.schedule.reachedMs;
     if (keeper.home.hasPeriod(live.id(), reachedMs)) {
       return reachedMs;
     }
@@ -111,7 +114,7 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
     if (!isPlain && !keeper.knowsOrAsks(pool)) {
       return false;
     }
-    keeper.purse.reachedMs = startMs;
+    keeper.schedule.reachedMs = startMs;
     if (!isPlain) {
       keeper.adopt(List.of(new CreditPools.Place(live, pool)), null);
     }

@@ -29,30 +29,30 @@ public final class WalletKeeper {
   private static final int MARKS_IN_A_VISIT = 64;
 
   final Account home;
-  final Purse purse;
+  final WalletSchedule schedule;
   private final Wallet wallet;
 
   /** The entry's own time, even while a change applies as of an earlier one. */
   private final long entryMs;
 
-  WalletKeeper(Account home, Purse purse, long entryMs) {
+  WalletKeeper(Account home, WalletSchedule schedule, long entryMs) {
     this.home = home;
-    this.purse = purse;
+    this.schedule = schedule;
     this.entryMs = entryMs;
-    wallet = purse.wallet;
+    wallet = schedule.wallet;
   }
 
   /** Null unless the limit has an open wallet. {@code home} must be ready to be changed. */
   public static @Nullable WalletKeeper of(Account home, Limit limit, long entryMs) {
-    Purse purse = home.wallets().purseOf(limit);
-    return purse != null && purse.isOpen() ? new WalletKeeper(home, purse, entryMs) : null;
+    WalletSchedule schedule = home.wallets().scheduleOf(limit);
+    return schedule != null && schedule.isOpen() ? new WalletKeeper(home, schedule, entryMs) : null;
   }
 
   /** Those of all the open wallets. */
   public static List<WalletKeeper> all(Account home, long entryMs) {
-    return home.purses.stream()
-        .filter(Purse::isOpen)
-        .map(purse -> new WalletKeeper(home, purse, entryMs))
+    return home.schedules.stream()
+        .filter(WalletSchedule::isOpen)
+        .map(schedule -> new WalletKeeper(home, schedule, entryMs))
         .toList();
   }
 
@@ -67,7 +67,7 @@ public final class WalletKeeper {
       return false;
     } else if (!pool.talliedUsage().equals(Usage.NONE)) {
       // A plain charge leaves no time behind. It can be as late as this entry.
-      purse.noteKeyAt(Math.min(entryMs, wallet.dueAtMs() - 1));
+      schedule.noteKeyAt(Math.min(entryMs, wallet.dueAtMs() - 1));
     }
     countChange(current, Long.MAX_VALUE);
     return true;
@@ -83,9 +83,9 @@ public final class WalletKeeper {
 
   /** A holder's clock may be ahead of home's, so even a wallet that is yet to open must know. */
   public static void noteKey(Account home, int limit, long keyMs) {
-    Purse purse = home.wallets().purseOf(home.limitSet().limit(limit));
-    if (purse != null) {
-      purse.noteKeyAt(keyMs);
+    WalletSchedule schedule = home.wallets().scheduleOf(home.limitSet().limit(limit));
+    if (schedule != null) {
+      schedule.noteKeyAt(keyMs);
     }
   }
 
@@ -97,7 +97,7 @@ public final class WalletKeeper {
    */
   public void count(int limit, long keyMs, long paid, Runnable inBudget) {
     requireCount();
-    purse.noteKeyAt(keyMs);
+    schedule.noteKeyAt(keyMs);
     Allotment pool = home.touch(limit, keyMs);
     pool.advance(Math.max(0, paid - pool.free()));
     inBudget.run();
@@ -107,13 +107,14 @@ public final class WalletKeeper {
 
   public void refund(int limit, long keyMs, long amount) {
     requireCount();
-    wallet.refund(Wallets.keyOf(limit, home.peek(limit, keyMs)), keyMs, amount, purse.nextSpan());
+    wallet.refund(
+        Wallets.keyOf(limit, home.peek(limit, keyMs)), keyMs, amount, schedule.nextSpan());
     publish();
   }
 
   public void grant(Grant grant) {
     requireCount();
-    wallet.grant(grant, purse.nextSpan());
+    wallet.grant(grant, schedule.nextSpan());
     publish();
   }
 
@@ -133,7 +134,7 @@ public final class WalletKeeper {
 
   public void takeBack(String key) {
     requireCount();
-    wallet.takeBack(key, purse.nextSpan());
+    wallet.takeBack(key, schedule.nextSpan());
     publish();
   }
 
@@ -143,8 +144,8 @@ public final class WalletKeeper {
 
   public void endAllCredit() {
     requireCount();
-    wallet.endAllCredit(purse.nextSpan());
-    purse.mayRest = true;
+    wallet.endAllCredit(schedule.nextSpan());
+    schedule.mayRest = true;
     publish();
   }
 
@@ -185,10 +186,11 @@ public final class WalletKeeper {
     for (CreditPools.Place place : places) {
       place.allotment().endCut(Long.MAX_VALUE);
       if (!place.allotment().talliedUsage().equals(Usage.NONE)) {
-        purse.noteKeyAt(entryMs);
+        schedule.noteKeyAt(entryMs);
       }
     }
-    new WalletConversion(home, purse.reachedMs).add(places, current, wallet, purse.nextSpan());
+    new WalletConversion(home, schedule.reachedMs)
+        .add(places, current, wallet, schedule.nextSpan());
     Set<CounterKey> taken = new HashSet<>(wallet.outlook().periods());
     for (CreditPools.Place place : places) {
       Allotment pool = place.allotment();
@@ -202,23 +204,23 @@ public final class WalletKeeper {
   /** For a current budget that has only its size. All its usage so far is the open span. */
   void goOnWith(Limit limit, Allotment pool) {
     Terms terms = termsOf(limit, pool.period(), pool.pool().size());
-    wallet.enter(terms, null, purse.nextSpan());
+    wallet.enter(terms, null, schedule.nextSpan());
     if (!limit.live()) {
       wallet.stopRollover();
     }
     requireCount();
     if (!pool.talliedUsage().equals(Usage.NONE)) {
-      purse.noteKeyAt(entryMs);
+      schedule.noteKeyAt(entryMs);
     }
     wallet.refund(
-        terms.key(), Long.MAX_VALUE, pool.pool().adjustments().refunded(), purse.nextSpan());
+        terms.key(), Long.MAX_VALUE, pool.pool().adjustments().refunded(), schedule.nextSpan());
     // The bound on overage may have dropped work that those refunds have made room for.
     requireCount();
   }
 
   void enter(Limit limit, Allotment pool, long size, @Nullable CounterKey predecessor) {
     Terms terms = termsOf(limit, pool.period(), size);
-    wallet.enter(terms, predecessor, purse.nextSpan());
+    wallet.enter(terms, predecessor, schedule.nextSpan());
     conform(wallet.statement(terms.key()), size);
     publish();
   }
@@ -232,7 +234,7 @@ public final class WalletKeeper {
   long weight() {
     LimitSet limits = home.limitSet();
     return wallet.outlook().weight()
-        + limits.idsWithCreditOf(limits.limit(purse.limit)).length
+        + limits.idsWithCreditOf(limits.limit(schedule.limit)).length
         + limits.wallets().size() / MARKS_IN_A_VISIT;
   }
 
@@ -243,7 +245,7 @@ public final class WalletKeeper {
 
   /** The live limit that spends from it. */
   @Nullable Limit heir() {
-    Limit own = home.limitSet().limit(purse.limit);
+    Limit own = home.limitSet().limit(schedule.limit);
     Limit live = home.limitSet().live(own.name());
     return live != null && live.inheritsCreditOf(own) ? live : null;
   }
@@ -272,7 +274,7 @@ public final class WalletKeeper {
     change = new Usage(Math.max(0, work), change.held(), change.holds());
     pool.tally().counted = pool.talliedUsage();
     if (!change.equals(Usage.NONE)) {
-      wallet.count(period, keyMs, change, purse.nextSpan());
+      wallet.count(period, keyMs, change, schedule.nextSpan());
     }
   }
 
@@ -293,7 +295,9 @@ public final class WalletKeeper {
       rose |= statement.reading().limit() > before.cap();
     }
     CounterKey current = wallet.outlook().current();
-    if (purse.mayRest && wallet.outlook().hasOnlyASize() && (current != null || heir() == null)) {
+    if (schedule.mayRest
+        && wallet.outlook().hasOnlyASize()
+        && (current != null || heir() == null)) {
       rest(current);
     }
     announce(rose);
@@ -325,7 +329,7 @@ public final class WalletKeeper {
       tally.counted = Usage.NONE;
     }
     wallet.rest();
-    purse.state = Purse.State.RESTING;
+    schedule.phase = WalletSchedule.Phase.RESTING;
     forgetCounts();
   }
 
@@ -342,7 +346,7 @@ public final class WalletKeeper {
   }
 
   List<CreditPools.Place> placesWhere(long afterMs, BiPredicate<Limit, Allotment> wanted) {
-    Limit own = home.limitSet().limit(purse.limit);
+    Limit own = home.limitSet().limit(schedule.limit);
     List<CreditPools.Place> places = new ArrayList<>();
     for (Limit limit : home.limitSet().akinTo(own)) {
       for (Period period : home.periods(limit.id()).periods()) {
@@ -358,23 +362,23 @@ public final class WalletKeeper {
 
   /** A cap that has risen needs a new version too, which ends every {@link Proof}. */
   void announce(boolean capRose) {
-    WalletMark mark = purse.state == Purse.State.RESTING ? null : mark();
-    if (capRose || !Objects.equals(mark, home.limitSet().markNamedBy(purse.limit))) {
-      home.adopt(home.limitSet().withMark(purse.limit, mark));
+    WalletMark mark = schedule.phase == WalletSchedule.Phase.RESTING ? null : mark();
+    if (capRose || !Objects.equals(mark, home.limitSet().markNamedBy(schedule.limit))) {
+      home.adopt(home.limitSet().withMark(schedule.limit, mark));
     }
-    home.settleIfAlone(home.limitSet().limit(purse.limit));
+    home.settleIfAlone(home.limitSet().limit(schedule.limit));
   }
 
   private WalletMark mark() {
-    if (!purse.isOpen()) {
-      return new WalletMark(purse.limit, 0, Answer.NEVER, Answer.NEVER);
+    if (!schedule.isOpen()) {
+      return new WalletMark(schedule.limit, 0, Answer.NEVER, Answer.NEVER);
     }
     boolean isBetweenPeriods = wallet.outlook().current() == null && heir() != null;
     return new WalletMark(
-        purse.limit,
+        schedule.limit,
         wallet.spanNumber(),
         wallet.outlook().creditEndsAtMs(),
-        isBetweenPeriods ? purse.reachedMs : wallet.dueAtMs());
+        isBetweenPeriods ? schedule.reachedMs : wallet.dueAtMs());
   }
 
   Allotment poolOf(CounterKey period) {

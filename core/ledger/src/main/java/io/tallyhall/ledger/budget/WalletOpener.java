@@ -53,9 +53,9 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
         Stream.of(
                 home.credits().all().stream().map(CreditPools.Place::limit),
                 home.takeovers().awaitingAWallet().stream(),
-                home.purses.stream()
-                    .filter(purse -> purse.state == Purse.State.COUNTING)
-                    .map(purse -> home.limitSet().limit(purse.limit)))
+                home.schedules.stream()
+                    .filter(schedule -> schedule.phase == WalletSchedule.Phase.COUNTING)
+                    .map(schedule -> home.limitSet().limit(schedule.limit)))
             .flatMap(Function.identity())
             .toList();
     boolean opened = false;
@@ -84,11 +84,11 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
         isReady &= open(limit);
       }
     }
-    for (Purse purse : home.wallets().pursesOf(name)) {
-      if (purse.isOpen()) {
-        var keeper = new WalletKeeper(home, purse, entryMs);
+    for (WalletSchedule schedule : home.wallets().schedulesOf(name)) {
+      if (schedule.isOpen()) {
+        var keeper = new WalletKeeper(home, schedule, entryMs);
         if (new WalletEvents(keeper, List.of()).advance(holdsEndedThroughMs, allowance)
-            && !purse.isOpen()) {
+            && !schedule.isOpen()) {
           return prepare(name, needing, holdsEndedThroughMs, allowance);
         }
         isReady &= prepare(keeper);
@@ -99,22 +99,22 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
 
   /** Periods that are funded ahead are counted too, so that no holder spends them by old terms. */
   private boolean prepare(WalletKeeper keeper) {
-    Purse purse = keeper.purse;
-    if (requireNonNull(home.limitSet().walletOf(purse.limit)).dueAtMs() <= nowMs
+    WalletSchedule schedule = keeper.schedule;
+    if (requireNonNull(home.limitSet().walletOf(schedule.limit)).dueAtMs() <= nowMs
         || !knowsOrAsks(keeper, keeper.places(nowMs, _ -> true))) {
       return false;
     }
-    purse.reachedMs = Math.max(purse.reachedMs, nowMs);
-    purse.mayRest = false;
+    schedule.reachedMs = Math.max(schedule.reachedMs, nowMs);
+    schedule.mayRest = false;
     return true;
   }
 
   /** For a limit that has just been put, if no other has had its name and meter. */
   public WalletKeeper first(Limit limit) {
-    Purse purse = purseOf(limit);
-    purse.state = Purse.State.OPEN;
-    purse.reachedMs = nowMs;
-    return new WalletKeeper(home, purse, entryMs);
+    WalletSchedule schedule = scheduleOf(limit);
+    schedule.phase = WalletSchedule.Phase.OPEN;
+    schedule.reachedMs = nowMs;
+    return new WalletKeeper(home, schedule, entryMs);
   }
 
   /** Every holder has told its usage in that round, and has admitted no key after that instant. */
@@ -125,7 +125,7 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
       home.touch(budget.limit(), budget.periodStartMs()).tally().count = Tally.Count.COMPLETE;
       long stoppedAtMs = Math.min(pool.period().endMs(), mark.creditEndsAtMs());
       if (!pool.talliedUsage().equals(Usage.NONE)) {
-        purseOf(home.limitSet().limit(budget.limit()))
+        scheduleOf(home.limitSet().limit(budget.limit()))
             .noteKeyAt(Math.min(latestKeyMs, stoppedAtMs - 1));
       }
     }
@@ -139,11 +139,11 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
     if (instant.isEmpty()) {
       return false;
     }
-    Purse purse = purseOf(limit);
-    long atMs = Math.max(purse.reachedMs, instant.getAsLong());
-    var keeper = new WalletKeeper(home, purse, entryMs);
-    if (purse.state == Purse.State.RESTING) {
-      purse.state = Purse.State.COUNTING;
+    WalletSchedule schedule = scheduleOf(limit);
+    long atMs = Math.max(schedule.reachedMs, instant.getAsLong());
+    var keeper = new WalletKeeper(home, schedule, entryMs);
+    if (schedule.phase == WalletSchedule.Phase.RESTING) {
+      schedule.phase = WalletSchedule.Phase.COUNTING;
       keeper.announce(false);
     }
     List<CreditPools.Place> places = placesToConvert(keeper, limit.name(), atMs);
@@ -156,9 +156,9 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
         || places.stream().anyMatch(it -> it.allotment().pool().isBeingCut())) {
       return false;
     }
-    purse.reachedMs = atMs;
-    purse.state = Purse.State.OPEN;
-    purse.mayRest = false;
+    schedule.reachedMs = atMs;
+    schedule.phase = WalletSchedule.Phase.OPEN;
+    schedule.mayRest = false;
     convert(keeper, places, atMs);
     return true;
   }
@@ -186,7 +186,8 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
       Period period = place.allotment().period();
       if (period.startMs() > atMs && !period.isEndless()) {
         place.allotment().dropGrants();
-        keeper.purse.noteKeyAt(place.allotment().talliedUsage().equals(Usage.NONE) ? 0 : entryMs);
+        keeper.schedule.noteKeyAt(
+            place.allotment().talliedUsage().equals(Usage.NONE) ? 0 : entryMs);
       } else if (period.contains(atMs) && keeper.wasPutLast(place.limit()) && fitsItsSize(place)) {
         plain = place;
       } else if (!place.limit().live() || !period.contains(atMs)) {
@@ -222,12 +223,12 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
     return knows;
   }
 
-  private Purse purseOf(Limit limit) {
-    Purse purse = home.wallets().purseOf(limit);
-    if (purse == null) {
-      purse = new Purse(limit.id(), new Wallet());
-      home.purses = home.purses.plus(purse);
+  private WalletSchedule scheduleOf(Limit limit) {
+    WalletSchedule schedule = home.wallets().scheduleOf(limit);
+    if (schedule == null) {
+      schedule = new WalletSchedule(limit.id(), new Wallet());
+      home.schedules = home.schedules.plus(schedule);
     }
-    return purse;
+    return schedule;
   }
 }

@@ -25,7 +25,7 @@ public record Wallets(Account account) {
 
   /** For reading only. Those that rest are among them. */
   public List<Wallet> of(String name) {
-    return pursesOf(name).stream().map(purse -> purse.wallet).toList();
+    return schedulesOf(name).stream().map(schedule -> schedule.wallet).toList();
   }
 
   /** The one that knows that grant. */
@@ -34,8 +34,8 @@ public record Wallets(Account account) {
   }
 
   public boolean knowsGrant(Limit limit, String key) {
-    Purse purse = purseOf(limit);
-    return purse != null && purse.wallet.findGrant(key).isPresent();
+    WalletSchedule schedule = scheduleOf(limit);
+    return schedule != null && schedule.wallet.findGrant(key).isPresent();
   }
 
   /** Whether that name has credit or rolls over, or still knows the key of some credit. */
@@ -45,8 +45,8 @@ public record Wallets(Account account) {
 
   /** For reading only. Null unless it sets that limit's caps. */
   public @Nullable Wallet openFor(Limit limit) {
-    Purse purse = purseOf(limit);
-    return purse != null && purse.isOpen() ? purse.wallet : null;
+    WalletSchedule schedule = scheduleOf(limit);
+    return schedule != null && schedule.isOpen() ? schedule.wallet : null;
   }
 
   /** When credit or a period next ends in any of them. Every holder can tell. */
@@ -72,15 +72,16 @@ public record Wallets(Account account) {
   public long weight() {
     long weight =
         LIMIT_WEIGHT * (account.limitSet().limits().size() + account.alerts().watches().size());
-    for (Purse purse : account.purses.all) {
-      weight += purse.wallet.outlook().weight();
+    for (WalletSchedule schedule : account.schedules.all) {
+      weight += schedule.wallet.outlook().weight();
     }
     return weight;
   }
 
   /** Whether one is waiting to be opened. */
   public boolean areOpening() {
-    return account.purses.stream().anyMatch(purse -> purse.state == Purse.State.COUNTING);
+    return account.schedules.stream()
+        .anyMatch(schedule -> schedule.phase == WalletSchedule.Phase.COUNTING);
   }
 
   /** Whether that period's figures can still change through its wallet. */
@@ -150,21 +151,21 @@ public record Wallets(Account account) {
 
   /** The latest instant that any of them has reached. */
   long reachedMs() {
-    return account.purses.stream().mapToLong(purse -> purse.reachedMs).max().orElse(0);
+    return account.schedules.stream().mapToLong(schedule -> schedule.reachedMs).max().orElse(0);
   }
 
   /** Whether a new key of that time can no longer be counted there, and must claim again. */
   public boolean isClosedTo(int limit, Period period, long keyMs) {
-    Purse purse = account.purses.isEmpty() ? null : purseOf(limit(limit));
-    if (purse == null || !purse.isOpen()) {
+    WalletSchedule schedule = account.schedules.isEmpty() ? null : scheduleOf(limit(limit));
+    if (schedule == null || !schedule.isOpen()) {
       return hasLeft(limit, period);
     }
     // Keys from after an expiry may have spent the size that it would have had first.
     long expiryMs = requireNonNull(account.limitSet().walletOf(limit)).creditEndsAtMs();
     return hasLeft(limit, period)
-        || keyMs < purse.wallet.spanNumber()
+        || keyMs < schedule.wallet.spanNumber()
         || !limit(limit).live()
-        || (keyMs < expiryMs && expiryMs <= purse.latestKeyMs);
+        || (keyMs < expiryMs && expiryMs <= schedule.latestKeyMs);
   }
 
   /** Of two keys in one period. Away from home, only the open span is known. */
@@ -178,8 +179,8 @@ public record Wallets(Account account) {
 
   /** Whether a wallet has ended that period. */
   public boolean hasLeft(int limit, Period period) {
-    Purse purse = account.purses.isEmpty() ? null : purseOf(limit(limit));
-    return purse != null && period.endMs() <= purse.reachedMs;
+    WalletSchedule schedule = account.schedules.isEmpty() ? null : scheduleOf(limit(limit));
+    return schedule != null && period.endMs() <= schedule.reachedMs;
   }
 
   /** Whether a cut has stopped at the usage, and the wallet has yet to close that span. */
@@ -194,8 +195,10 @@ public record Wallets(Account account) {
 
   /** It will enter each period that ends after this; {@link Answer#NEVER} if there is none. */
   public long timeOf(int limit) {
-    Purse purse = account.purses.isEmpty() ? null : purseOf(limit(limit));
-    return purse != null && purse.isOpen() && limit(limit).live() ? purse.reachedMs : Answer.NEVER;
+    WalletSchedule schedule = account.schedules.isEmpty() ? null : scheduleOf(limit(limit));
+    return schedule != null && schedule.isOpen() && limit(limit).live()
+        ? schedule.reachedMs
+        : Answer.NEVER;
   }
 
   /** If not, a period of that limit that nobody has opened changes nothing in its open wallet. */
@@ -220,40 +223,40 @@ public record Wallets(Account account) {
         || tally.stage == Tally.Stage.CLOSED;
   }
 
-  @Nullable Purse purseOf(Limit limit) {
-    if (account.purses.isEmpty()) {
+  @Nullable WalletSchedule scheduleOf(Limit limit) {
+    if (account.schedules.isEmpty()) {
       return null;
     }
     int[] ids = account.limitSet().idsWithCreditOf(limit);
-    if (account.purses.all.size() < ids.length) {
-      for (Purse purse : account.purses.all) {
-        if (Arrays.binarySearch(ids, purse.limit) >= 0) {
-          return purse;
+    if (account.schedules.all.size() < ids.length) {
+      for (WalletSchedule schedule : account.schedules.all) {
+        if (Arrays.binarySearch(ids, schedule.limit) >= 0) {
+          return schedule;
         }
       }
       return null;
     }
     for (int id : ids) {
-      Purse purse = account.purses.namedBy(id);
-      if (purse != null) {
-        return purse;
+      WalletSchedule schedule = account.schedules.namedBy(id);
+      if (schedule != null) {
+        return schedule;
       }
     }
     return null;
   }
 
   /** Oldest first. */
-  List<Purse> pursesOf(String name) {
-    List<Purse> found = new ArrayList<>();
+  List<WalletSchedule> schedulesOf(String name) {
+    List<WalletSchedule> found = new ArrayList<>();
     for (Limit limit : account.limitSet().namesakes(name)) {
-      Purse purse = account.purses.namedBy(limit.id());
-      if (purse != null) {
-        found.add(purse);
+      WalletSchedule schedule = account.schedules.namedBy(limit.id());
+      if (schedule != null) {
+        found.add(schedule);
       }
     }
     return found.size() < 2
         ? found
-        : account.purses.stream().filter(Set.copyOf(found)::contains).toList();
+        : account.schedules.stream().filter(Set.copyOf(found)::contains).toList();
   }
 
   static CounterKey keyOf(int limit, Allotment pool) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds the one unsplit account that a restore makes of all a workspace's holders. */
 public final class WholeAccount {
   private final Account account;
-  private final Map<Purse, Restatement> restatements = new LinkedHashMap<>();
+  private final Map<WalletSchedule, Restatement> restatements = new LinkedHashMap<>();
 
   /**
    * It has no periods as yet.
@@ -29,15 +29,15 @@ public final class WholeAccount {
     account = new Account(workspace, first, HolderName.of(first, 0), false);
 
     if (home != null) {
-      account.purses = home.purses.copy();
+      account.schedules = home.schedules.copy();
       account.setAlerts(home.alerts());
     }
-    for (Purse purse : account.purses.all) {
-      if (purse.isOpen()) {
-        restatements.put(purse, new Restatement(purse.wallet));
+    for (WalletSchedule schedule : account.schedules.all) {
+      if (schedule.isOpen()) {
+        restatements.put(schedule, new Restatement(schedule.wallet));
       } else {
         // Whatever was waiting for it opens it again.
-        purse.state = Purse.State.RESTING;
+        schedule.phase = WalletSchedule.Phase.RESTING;
       }
     }
     account.adopt(limits.hasWallets() ? limits.withoutWallets() : limits);
@@ -50,10 +50,10 @@ public final class WholeAccount {
 
   /** Null unless a wallet sets that period's cap. */
   public @Nullable Restatement walletOf(int limit, Period period) {
-    Purse purse = account.wallets().purseOf(account.limitSet().limit(limit));
-    return purse != null
-            && purse.wallet.outlook().periods().contains(new CounterKey(limit, period.endMs()))
-        ? restatements.get(purse)
+    WalletSchedule schedule = account.wallets().scheduleOf(account.limitSet().limit(limit));
+    return schedule != null
+            && schedule.wallet.outlook().periods().contains(new CounterKey(limit, period.endMs()))
+        ? restatements.get(schedule)
         : null;
   }
 
@@ -85,11 +85,11 @@ public final class WholeAccount {
 
   public Account finish(long nowMs) {
     restatements.forEach(
-        (purse, restatement) -> {
+        (schedule, restatement) -> {
           restatement.finish();
-          purse.noteKeyAt(Math.min(nowMs, purse.wallet.dueAtMs() - 1));
-          var keeper = new WalletKeeper(account, purse, nowMs);
-          for (Statement statement : purse.wallet.statements()) {
+          schedule.noteKeyAt(Math.min(nowMs, schedule.wallet.dueAtMs() - 1));
+          var keeper = new WalletKeeper(account, schedule, nowMs);
+          for (Statement statement : schedule.wallet.statements()) {
             if (!account.kind(statement.period().limit()).isSoft()) {
               keeper.poolOf(statement.period()).takeWork(statement);
             }
@@ -107,7 +107,7 @@ public final class WholeAccount {
     Allotment pool = home.touch(limit, timeMs);
     pool.addOverage(amount);
     oweOwnOverage(pool, home.kind(limit).isSoft());
-    var restatement = new Restatement(keeper.purse.wallet);
+    var restatement = new Restatement(keeper.schedule.wallet);
     restatement.addWork(Wallets.keyOf(limit, pool), pool.work() - pool.tally().counted.work());
     pool.tally().counted = pool.talliedUsage();
     restatement.finish();
@@ -142,7 +142,7 @@ public final class WholeAccount {
     Account share = blank.isHome() ? whole : holder;
     blank.adopt(share.limitSet);
     blank.periodsByLimit = share.periodsByLimit;
-    blank.purses = share.purses;
+    blank.schedules = share.schedules;
     blank.lags = share.lags;
     blank.setAlerts(share.alerts());
     blank.remember(share.changes().all());

@@ -153,7 +153,7 @@ record ClaimCommands(
 
   /** Adding to a debt also repays it with whatever the claim has freed. */
   private Verdict judge(Account home, Claim claim, DenialGrounds grounds) {
-    var turns = new ExpiryOrder(ledger, home, timeMs);
+    var expiryOrder = new ExpiryOrder(ledger, home, timeMs);
     if (allowsForOutages
         && claim.kind() == Claim.Kind.SETTLEMENT
         && claim.lines().stream().anyMatch(line -> isForgotten(home, claim, line))) {
@@ -163,7 +163,7 @@ record ClaimCommands(
         && claim.refund() == null
         && namesAReplacedLimit(home.limitSet(), claim)) {
       return Verdict.AGAIN;
-    } else if (turns.mustWait(claim, grounds)) {
+    } else if (expiryOrder.mustWait(claim, grounds)) {
       return Verdict.AGAIN;
     }
     if (!isReadyFor(home, claim, grounds)) {

@@ -9,8 +9,8 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Credit;
+import io.tallyhall.ledger.budget.CreditCarryover;
 import io.tallyhall.ledger.budget.CreditPools.Place;
-import io.tallyhall.ledger.budget.Handover;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Spending;
 import io.tallyhall.ledger.command.CreditCommand;
@@ -154,16 +154,16 @@ final class CreditChanges {
     if (old.credits().entries().stream()
         .noneMatch(it -> it.share() > 0 && it.expiresAtMs() <= fromMs)) {
       Budget next = account.credits().destinationOf(old, nowMs);
-      Handover handover =
-          Handover.of(
+      CreditCarryover carried =
+          CreditCarryover.of(
               old.spending(old.allotment().taken()),
               idlePeriodsAfter(old),
               account.peek(next).pool(),
               !mayGetSomeBack(old),
               old.allotment().round(),
               nowMs);
-      account.caps().adjust(old.budget(), handover.from());
-      account.caps().adjust(next, handover.to());
+      account.caps().adjust(old.budget(), carried.from());
+      account.caps().adjust(next, carried.to());
     }
   }
 

@@ -79,11 +79,11 @@ public record ExpiryOrder(LedgerState ledger, Account account, long nowMs) {
 
   /** In a split workspace: whether the hold may end only by a claim. */
   public boolean needsAClaim(HoldTerms hold) {
-    return takesItsTurnAtHome(hold)
+    return isOrderedAtHome(hold)
         || (account.keepsOrder() && overruns().needHome(hold.limits(), nowMs));
   }
 
-  private boolean takesItsTurnAtHome(HoldTerms hold) {
+  private boolean isOrderedAtHome(HoldTerms hold) {
     return account.keepsOrder()
         && account.isShared()
         && (hold.expiresAtMs() <= nowMs
@@ -98,7 +98,7 @@ public record ExpiryOrder(LedgerState ledger, Account account, long nowMs) {
   /** Whether the hold's end must wait at its holder. */
   public boolean mustWait(HoldTerms hold, @Nullable Cost work) {
     long atMs = Math.min(nowMs, holds().endOf(hold, nowMs));
-    if ((waitsForAHold(hold.position(), hold.askToEnd(work), atMs) && !takesItsTurnAtHome(hold))
+    if ((waitsForAHold(hold.position(), hold.askToEnd(work), atMs) && !isOrderedAtHome(hold))
         || (!account.keepsOrder() && overruns().needHome(hold.limits(), atMs))) {
       return true;
     } else if (!account.keepsOrder()) {

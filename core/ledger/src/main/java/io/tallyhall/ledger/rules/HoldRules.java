@@ -110,12 +110,12 @@ final class HoldRules {
       HoldTerms hold, Cost asked, Command.Commit.Form form, Proof proof, long timeMs) {
     Account account = withPeriodsOf(hold);
     Cost work = hold.totalsWith(asked);
-    if (turns(account).mustWait(hold, work)) {
+    if (expiryOrder(account).mustWait(hold, work)) {
       return Outcome.Plain.UNSETTLED;
     } else if (ClaimCommands.freesGathered(account, hold, work)
-        || turns(account).needsAClaim(hold)
+        || expiryOrder(account).needsAClaim(hold)
         || ((account.hasCredit() || account.limitSet().hasWallets())
-            && !prepare(account, turns(account).askToEnd(hold, work), proof))) {
+            && !prepare(account, expiryOrder(account).askToEnd(hold, work), proof))) {
       return Outcome.Plain.SHORT;
     } else if (!hold.cost().covers(work)) {
       return commitExcess(account, hold, hold.committed(asked, form), form, proof);
@@ -140,7 +140,7 @@ final class HoldRules {
     if (form == Command.Commit.Form.VERSION_1) {
       work = fittedAsVersion1(account, hold, work, new LoneJudge(ledger).forWork(account, proof));
     }
-    Ask ask = turns(account).askToEnd(hold, work);
+    Ask ask = expiryOrder(account).askToEnd(hold, work);
     PartyBudgets own = budgetsOf(account, hold);
     Verdict verdict =
         own.judge(ask, new LoneJudge(ledger).judgeAlone(account, ask, proof), hold.position());
@@ -169,13 +169,13 @@ final class HoldRules {
 
   private Outcome giveBack(HoldTerms hold, HoldState state, long timeMs) {
     Account account = withPeriodsOf(hold);
-    if (turns(account).mustWait(hold, null)
+    if (expiryOrder(account).mustWait(hold, null)
         || (ledger.callAllowance().isSpentBy(account)
             && new WalletCalls(ledger, account)
-                .awaitsTheNextEntry(turns(account).askToEnd(hold, null)))) {
+                .awaitsTheNextEntry(expiryOrder(account).askToEnd(hold, null)))) {
       return Outcome.Plain.UNSETTLED;
     } else if (ClaimCommands.freesGathered(account, hold, null)
-        || turns(account).needsAClaim(hold)) {
+        || expiryOrder(account).needsAClaim(hold)) {
       return Outcome.Plain.SHORT;
     }
     countCoveredEnd(account, hold, null);
@@ -193,7 +193,7 @@ final class HoldRules {
       return Outcome.Plain.NOT_GROWN;
     }
     Ask ask = hold.askToGrow(size);
-    if (turns(account).waitsForAHold(hold.position(), ask, ledger.timeMs())) {
+    if (expiryOrder(account).waitsForAHold(hold.position(), ask, ledger.timeMs())) {
       return Outcome.Plain.UNSETTLED;
     } else if (!prepare(account, ask, proof)) {
       return Outcome.Plain.SHORT;
@@ -230,7 +230,7 @@ final class HoldRules {
     }
   }
 
-  private ExpiryOrder turns(Account account) {
+  private ExpiryOrder expiryOrder(Account account) {
     return new ExpiryOrder(ledger, account, ledger.timeMs());
   }
 

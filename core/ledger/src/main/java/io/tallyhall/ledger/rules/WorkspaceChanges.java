@@ -108,7 +108,7 @@ final class WorkspaceChanges {
         hasWaited && account.isShared()
             ? account.order().unsettledBy(transition, nowMs)
             : List.of();
-    if ((hasWaited ? !hasItsTurn(unsettled) : account.changeDueAtMs() <= nowMs)
+    if ((hasWaited ? !isNextDue(unsettled) : account.changeDueAtMs() <= nowMs)
         || !prepareWallets(transition)) {
       lacking = Outcome.Plain.SHORT;
       return null;
@@ -157,7 +157,7 @@ final class WorkspaceChanges {
   }
 
   /** In a split workspace, the leader gives grounds only once the earlier holds have ended. */
-  private boolean hasItsTurn(List<Budget> unsettled) {
+  private boolean isNextDue(List<Budget> unsettled) {
     return account.wallets().dueAtMs() > nowMs
         && unsettled.stream().allMatch(this::knowsUsage)
         && (account.isShared() || ledger.holds().endedThroughMs(command.home(), nowMs) == nowMs);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record ArrivingAccounts(List<OfAccountPiece> pieces) {
   static final ArrivingAccounts NONE = new ArrivingAccounts(List.of());
 
-  /** Gives the ledger the account once this is its last piece. One out of turn is a repeat. */
+  /** Gives the ledger the account once this is its last piece. One out of order is a repeat. */
   public ArrivingAccounts with(OfAccountPiece piece, LedgerState ledger) {
     Map<Boolean, List<OfAccountPiece>> own =
         Stream.concat(pieces.stream(), Stream.of(piece))

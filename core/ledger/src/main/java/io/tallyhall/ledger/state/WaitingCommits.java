@@ -74,7 +74,7 @@ public final class WaitingCommits {
     return (long) byKey.size() * BYTES_EACH;
   }
 
-  /** A commit that comes out short again keeps its turn. */
+  /** A commit that comes out short again keeps its place in the queue. */
   public void keep(Kept commit) {
     if (byKey.putIfAbsent(commit.position, commit) == null) {
       byWorkspace

@@ -7,39 +7,40 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Ends grants and periods. What an ended grant has paid or pledged stays as it is. */
-record Endings(Books books, long nextSpan) {
-  static long dueAtMs(Books books) {
-    return books.tabs.stream()
-        .filter(Tab::isRunning)
-        .mapToLong(tab -> tab.key.periodEndMs())
-        .reduce(books.creditEndsAtMs(), Math::min);
+record Endings(WalletState state, long nextSpan) {
+  static long dueAtMs(WalletState state) {
+    return state.periods.stream()
+        .filter(PeriodSpending::isRunning)
+        .mapToLong(period -> period.key.periodEndMs())
+        .reduce(state.creditEndsAtMs(), Math::min);
   }
 
   void applyNextDue() {
-    long atMs = dueAtMs(books);
+    long atMs = dueAtMs(state);
     if (atMs == Answer.NEVER) {
       throw new AssertionError("nothing is due");
     }
     end(source -> source.expiresAtMs == atMs);
-    for (Tab tab : List.copyOf(books.tabs)) {
-      if (tab.isRunning() && tab.key.periodEndMs() == atMs) {
-        if (tab.isCurrent()) {
-          tab.size.rollsUpTo = tab.rollover;
-          books.leaveCurrent(nextSpan);
-          tab.size.rollsAtMost = tab.size.rolled + Math.max(0, tab.rollover - books.rolledOver());
+    for (PeriodSpending period : List.copyOf(state.periods)) {
+      if (period.isRunning() && period.key.periodEndMs() == atMs) {
+        if (period.isCurrent()) {
+          period.size.rollsUpTo = period.rollover;
+          state.leaveCurrent(nextSpan);
+          period.size.rollsAtMost =
+              period.size.rolled + Math.max(0, period.rollover - state.rolledOver());
         }
-        tab.stage = Tab.Stage.OVER;
+        period.stage = PeriodSpending.Stage.OVER;
       }
     }
   }
 
   /** Returns the last of their ends, or 0. */
-  static long endReplacedPeriods(Books books, long throughMs) {
+  static long endReplacedPeriods(WalletState state, long throughMs) {
     long lastMs = 0;
-    for (Tab tab : books.tabs) {
-      if (tab.stage == Tab.Stage.REPLACED && tab.key.periodEndMs() <= throughMs) {
-        tab.stage = Tab.Stage.OVER;
-        lastMs = Math.max(lastMs, tab.key.periodEndMs());
+    for (PeriodSpending period : state.periods) {
+      if (period.stage == PeriodSpending.Stage.REPLACED && period.key.periodEndMs() <= throughMs) {
+        period.stage = PeriodSpending.Stage.OVER;
+        lastMs = Math.max(lastMs, period.key.periodEndMs());
       }
     }
     return lastMs;
@@ -56,31 +57,31 @@ record Endings(Books books, long nextSpan) {
   void endAllCredit() {
     Set<Source> paying = payingSources();
     boolean hasClosed = false;
-    for (Source credit : books.sources) {
+    for (Source credit : state.sources) {
       if (credit.isCredit() && credit.isLive()) {
         if (!hasClosed && !isUsedUpForGood(credit, paying)) {
-          books.closeSpan(nextSpan);
+          state.closeSpan(nextSpan);
           hasClosed = true;
         }
-        credit.untilSpan = books.spanNumber;
+        credit.untilSpan = state.spanNumber;
         credit.takenBack = credit.left;
       }
     }
-    for (Tab tab : books.tabs) {
-      tab.rollover = 0;
-      tab.size.rollsUpTo = 0;
-      tab.size.amount -= tab.size.rolled;
-      tab.size.rolled = 0;
+    for (PeriodSpending period : state.periods) {
+      period.rollover = 0;
+      period.size.rollsUpTo = 0;
+      period.size.amount -= period.size.rolled;
+      period.size.rolled = 0;
     }
   }
 
   private void end(Predicate<Source> ends) {
-    List<Source> ending = books.sources.stream().filter(Source::isLive).filter(ends).toList();
+    List<Source> ending = state.sources.stream().filter(Source::isLive).filter(ends).toList();
     Set<Source> paying = ending.isEmpty() ? Set.of() : payingSources();
     if (!ending.stream().allMatch(grant -> isUsedUpForGood(grant, paying))) {
-      books.closeSpan(nextSpan);
+      state.closeSpan(nextSpan);
     }
-    ending.forEach(source -> source.untilSpan = books.spanNumber);
+    ending.forEach(source -> source.untilSpan = state.spanNumber);
   }
 
   private static boolean isUsedUpForGood(Source grant, Set<Source> paying) {
@@ -90,9 +91,9 @@ record Endings(Books books, long nextSpan) {
   /** Those that have a part in a period which is not final. */
   private Set<Source> payingSources() {
     Set<Source> paying = new HashSet<>();
-    books
+    state
         .spans()
-        .filter(span -> !span.tab.isFinal())
+        .filter(span -> !span.period.isFinal())
         .forEach(
             span ->
                 span.parts.forEach(

@@ -8,32 +8,32 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Drops the detail that no later event can ask for. It changes no amount, now or later. */
-record Folding(Books books) {
+record Folding(WalletState state) {
   /** Of grants that can pay nothing more, so that a resend of one still replays. */
   static final int REMEMBERED_KEYS = 1_000;
 
   void fold(long oldestKeysSpan, long oldestPeriodMs) {
-    books.tabs.forEach(tab -> fold(tab, oldestKeysSpan));
+    state.periods.forEach(period -> fold(period, oldestKeysSpan));
     dropSources(oldestPeriodMs);
   }
 
   /** A hold's end may relieve any later span, so only those before the first hold can fold. */
-  private static void fold(Tab tab, long oldestKeysSpan) {
-    List<Span> spans = tab.spans;
+  private static void fold(PeriodSpending period, long oldestKeysSpan) {
+    List<Span> spans = period.spans;
     int count = 0;
     while (count < spans.size()
         && spans.get(count).holds() == 0
-        && (!tab.isRunning()
+        && (!period.isRunning()
             || (count + 1 < spans.size() && endsBy(spans, count, oldestKeysSpan)))) {
       count++;
     }
     if (count > 0) {
       List<Span> unreachable = spans.subList(0, count);
-      Span folded = new Span(tab, spans.getFirst().number);
+      Span folded = new Span(period, spans.getFirst().number);
       for (Span span : unreachable) {
         folded.add(Usage.ofWork(span.work()));
         folded.addPaid(span.paid());
-        tab.totals.leaveOut(span);
+        period.totals.leaveOut(span);
         // A raise can still give a live grant back.
         span.parts.only(Source::isLive).forEach(folded.parts::add);
       }
@@ -48,18 +48,19 @@ record Folding(Books books) {
 
   private void dropSources(long oldestPeriodMs) {
     Set<Source> needed = new HashSet<>();
-    books.spans().forEach(span -> needed.addAll(span.parts.sources()));
-    books.tabs.forEach(tab -> needed.add(tab.size));
-    Set<Long> families = books.tabs.stream().map(tab -> tab.family).collect(Collectors.toSet());
+    state.spans().forEach(span -> needed.addAll(span.parts.sources()));
+    state.periods.forEach(period -> needed.add(period.size));
+    Set<Long> families =
+        state.periods.stream().map(period -> period.family).collect(Collectors.toSet());
     List<Source> idle =
-        books.sources.stream()
+        state.sources.stream()
             .filter(source -> !needed.contains(source) && !mayYetPay(source, families))
             .filter(it -> it.kind != Source.Kind.PLAIN_GRANT || it.grantedInMs < oldestPeriodMs)
             .sorted(Comparator.comparingLong(it -> it.isLive() ? it.fromSpan : it.untilSpan))
             .collect(Collectors.toCollection(ArrayList::new));
     idle.stream()
         .filter(it -> it.idleSerial == 0)
-        .forEach(it -> it.idleSerial = ++books.lastSerial);
+        .forEach(it -> it.idleSerial = ++state.lastSerial);
     idle.sort(Comparator.comparingLong(source -> -source.idleSerial));
     int remembered = 0;
     Set<Source> dropped = new HashSet<>();
@@ -70,12 +71,12 @@ record Folding(Books books) {
       }
     }
     if (!dropped.isEmpty()) {
-      books.sources.removeIf(dropped::contains);
-      books.tabs.forEach(tab -> tab.reach.sources().removeIf(dropped::contains));
+      state.sources.removeIf(dropped::contains);
+      state.periods.forEach(period -> period.reach.sources().removeIf(dropped::contains));
     }
   }
 
-  /** For a source that is no tab's size. */
+  /** For a source that is no period's size. */
   private static boolean mayYetPay(Source source, Set<Long> families) {
     return source.isLive()
         && (source.isCredit()

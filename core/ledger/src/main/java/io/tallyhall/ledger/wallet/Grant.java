@@ -16,11 +16,11 @@ public record Grant(String key, long amount, @Nullable Long expiresAtMs, long gr
   }
 
   /** With nothing left as yet. */
-  Source addTo(Books books) {
+  Source addTo(WalletState state) {
     Source source =
         expiresAtMs == null
-            ? books.add(Source.Kind.PLAIN_GRANT, key, Answer.NEVER)
-            : books.add(Source.Kind.ofCredit(expiresAtMs), key, expiresAtMs);
+            ? state.add(Source.Kind.PLAIN_GRANT, key, Answer.NEVER)
+            : state.add(Source.Kind.ofCredit(expiresAtMs), key, expiresAtMs);
     source.amount = amount;
     source.grantedInMs = grantedInMs;
     return source;

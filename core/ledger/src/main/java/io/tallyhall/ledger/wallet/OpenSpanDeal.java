@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** Deals the open span's total to the sources, only as far as it is asked about them. */
 final class OpenSpanDeal {
   private final List<Source> sources;
-  private final @Nullable Tab current;
+  private final @Nullable PeriodSpending current;
   private final @Nullable Parts pinned;
 
   /** What the sources before {@link #next} leave. */
@@ -14,7 +14,7 @@ final class OpenSpanDeal {
 
   private int next;
 
-  OpenSpanDeal(List<Source> sources, @Nullable Tab current, @Nullable Parts pinned) {
+  OpenSpanDeal(List<Source> sources, @Nullable PeriodSpending current, @Nullable Parts pinned) {
     this.sources = sources;
     this.current = current;
     this.pinned = pinned;

@@ -11,47 +11,47 @@ import org.jspecify.annotations.Nullable;
 public final class Outlook {
   private static final int TAB_WEIGHT = 8;
 
-  private final Books books;
+  private final WalletState state;
 
-  Outlook(Books books) {
-    this.books = books;
+  Outlook(WalletState state) {
+    this.state = state;
   }
 
   /** Those that it has not forgotten. */
   public List<CounterKey> periods() {
-    return books.tabs.stream().map(tab -> tab.key).toList();
+    return state.periods.stream().map(spending -> spending.key).toList();
   }
 
   public @Nullable CounterKey current() {
-    Tab current = books.current();
+    PeriodSpending current = state.current();
     return current == null ? null : current.key;
   }
 
   /** {@link Answer#NEVER} if no credit will expire. */
   public long creditEndsAtMs() {
-    return books.creditEndsAtMs();
+    return state.creditEndsAtMs();
   }
 
   /** When credit or the current period next ends. Other periods' ends move no amount. */
   public long sourcesEndAtMs() {
-    Tab current = books.current();
+    PeriodSpending current = state.current();
     return Math.min(creditEndsAtMs(), current == null ? Answer.NEVER : current.key.periodEndMs());
   }
 
   /** About how many things one event visits. */
   public long weight() {
-    long weight = books.sources.size();
-    for (Tab tab : books.tabs) {
-      weight += TAB_WEIGHT + tab.spans.size() + tab.reach.sources().size();
+    long weight = state.sources.size();
+    for (PeriodSpending spending : state.periods) {
+      weight += TAB_WEIGHT + spending.spans.size() + spending.reach.sources().size();
     }
     return weight;
   }
 
   /** The most that grants can pay for the open span. */
   public long granted() {
-    Tab current = books.current();
+    PeriodSpending current = state.current();
     long sum = 0;
-    for (Source source : books.sources) {
+    for (Source source : state.sources) {
       if (source.isLive() && !source.isSize() && current != null && current.maySpend(source)) {
         sum = Math.min(sum + source.left, Rules.MAX_AMOUNT);
       }
@@ -65,7 +65,7 @@ public final class Outlook {
    * source pays for them all, so their order changes nothing.
    */
   public long grantedBehindTheNextPayer() {
-    Tab current = books.current();
+    PeriodSpending current = state.current();
     Source next =
         live()
             .filter(it -> it.left > 0 && current != null && current.maySpend(it))
@@ -77,71 +77,72 @@ public final class Outlook {
             && !next.isSize()
             && granted < Rules.MAX_AMOUNT
             && !hasHoldsInOtherPeriods()
-            && books
+            && state
                 .holdingSpans()
-                .filter(span -> !books.isOpen(span))
-                .noneMatch(span -> books.pledges(span).hasAny(it -> !it.equals(next)));
+                .filter(span -> !state.isOpen(span))
+                .noneMatch(span -> state.pledges(span).hasAny(it -> !it.equals(next)));
     return granted - (next != null && paysAlone ? next.left : 0);
   }
 
   /** The ends of their holds change what others can have. */
   public long closedSpansWithHolds() {
-    return books.holdingSpans().filter(span -> !books.isOpen(span)).count();
+    return state.holdingSpans().filter(span -> !state.isOpen(span)).count();
   }
 
   public boolean beginsASpanBetween(long afterNumber, long throughNumber) {
-    return books
+    return state
         .spans()
         .anyMatch(span -> afterNumber < span.number && span.number <= throughNumber);
   }
 
   /** Whether some hold's end can raise the current period's limit. */
   public boolean hasHoldsInOtherPeriods() {
-    return books.tabs.stream().anyMatch(tab -> tab.holds() > 0 && !tab.isCurrent());
+    return state.periods.stream()
+        .anyMatch(spending -> spending.holds() > 0 && !spending.isCurrent());
   }
 
   /** Whether an idle period would add to a balance that stops there. */
   public boolean rollsOverBelow(long balance) {
-    return books.rolledOver() < balance;
+    return state.rolledOver() < balance;
   }
 
   /** Whether only one period's own size pays, in one span. A budget can count that alone. */
   public boolean hasOnlyASize() {
-    return books.tabs.stream().allMatch(Outlook::isPlain)
+    return state.periods.stream().allMatch(Outlook::isPlain)
         && granted() == 0
         && live().noneMatch(source -> source.isCredit() && source.left > 0);
   }
 
-  private static boolean isPlain(Tab tab) {
-    return tab.isCurrent()
-        && tab.rollover == 0
-        && tab.spans.size() == 1
-        && tab.size.left == tab.size.amount;
+  private static boolean isPlain(PeriodSpending spending) {
+    return spending.isCurrent()
+        && spending.rollover == 0
+        && spending.spans.size() == 1
+        && spending.size.left == spending.size.amount;
   }
 
   /** With what has been refunded. */
   public long work(CounterKey period) {
-    Tab tab = books.findTab(period).orElseThrow();
-    return tab.refunded + tab.totals.work;
+    PeriodSpending spending = state.findPeriod(period).orElseThrow();
+    return spending.refunded + spending.totals.work;
   }
 
   public boolean knowsCredit() {
-    return books.sources.stream().anyMatch(Source::isCredit)
-        || books.tabs.stream().anyMatch(tab -> tab.rollover > 0);
+    return state.sources.stream().anyMatch(Source::isCredit)
+        || state.periods.stream().anyMatch(spending -> spending.rollover > 0);
   }
 
   public long knownGrants() {
-    return books.sources.stream().filter(source -> !source.key.isEmpty()).count();
+    return state.sources.stream().filter(source -> !source.key.isEmpty()).count();
   }
 
   public long plainGrantsOfCurrentPeriod() {
-    Tab current = books.current();
+    PeriodSpending current = state.current();
     return live()
         .filter(it -> it.kind == Source.Kind.PLAIN_GRANT && current != null && current.maySpend(it))
         .count();
   }
 
   private Stream<Source> live() {
-    return books.sources.stream().filter(Source::isLive);
+    return state.sources.stream().filter(Source::isLive);
   }
 }

@@ -20,7 +20,7 @@ record Relief(Source source, long amount, List<Span> spans) {
   void apply() {
     if (amount > 0) {
       List<Span> unable = new ArrayList<>();
-      applyInTurn(takeOver(unable), unable, Relief::applyAsAChain);
+      applyInOrder(takeOver(unable), unable, Relief::applyAsAChain);
     }
   }
 
@@ -28,11 +28,11 @@ record Relief(Source source, long amount, List<Span> spans) {
   static void applyAll(Parts freed, List<Span> spans) {
     List<Relief> reliefs = new ArrayList<>();
     freed.forEach((source, amount) -> reliefs.add(new Relief(source, amount, spans)));
-    applyInTurn(reliefs, spans, Relief::apply);
+    applyInOrder(reliefs, spans, Relief::apply);
   }
 
   /** Each has all those spans, or the last of them. */
-  private static void applyInTurn(List<Relief> reliefs, List<Span> all, Consumer<Relief> alone) {
+  private static void applyInOrder(List<Relief> reliefs, List<Span> all, Consumer<Relief> alone) {
     PaymentQueue shared = null;
     for (Relief relief : reliefs) {
       if (relief.spans.isEmpty()) {

@@ -19,16 +19,16 @@ public final class Restatement {
   /** What the wallet knows to be still held in a closed span, since home ends all such holds. */
   public record Closed(long number, long held, long holds) {}
 
-  private final Books books;
-  private final Map<Tab, List<Held>> kept = new HashMap<>();
+  private final WalletState state;
+  private final Map<PeriodSpending, List<Held>> kept = new HashMap<>();
 
   public Restatement(Wallet wallet) {
-    books = wallet.books();
+    state = wallet.state();
   }
 
   /** All whose keys it knows. */
   public static List<Grant> grantsOf(Wallet wallet) {
-    return wallet.books().sources.stream()
+    return wallet.state().sources.stream()
         .filter(source -> !source.key.isEmpty() && source.kind != Source.Kind.ROLLOVER)
         .map(Grant::of)
         .toList();
@@ -36,21 +36,26 @@ public final class Restatement {
 
   /** Null for a key of the open span. */
   public @Nullable Closed closedSpanOf(CounterKey period, long keysSpan) {
-    List<Span> spans = tab(period).spansOf(keysSpan);
+    List<Span> spans = spendingOf(period).spansOf(keysSpan);
     if (spans.isEmpty()) {
       return new Closed(-1, 0, 0);
     }
     Span span = spans.getFirst();
-    return books.isOpen(span) ? null : new Closed(span.number, span.held(), span.holds());
+    return state.isOpen(span) ? null : new Closed(span.number, span.held(), span.holds());
   }
 
   /** The most that the open span can hold, if the period has used at least that much. */
   public long roomForHolds(CounterKey period, long used) {
-    Tab tab = tab(period);
-    long closedUsed = tab.refunded + tab.sum(span -> books.isOpen(span) ? 0 : span.used());
-    long closedHeld = tab.sum(span -> books.isOpen(span) ? 0 : span.held());
+    PeriodSpending spending = spendingOf(period);
+    long closedUsed =
+        spending.refunded + spending.sum(span -> state.isOpen(span) ? 0 : span.used());
+    long closedHeld = spending.sum(span -> state.isOpen(span) ? 0 : span.held());
     return Math.max(
-        0, tab.taken() + books.roomIn(tab, _ -> true) - closedHeld - Math.max(used, closedUsed));
+        0,
+        spending.taken()
+            + state.roomIn(spending, _ -> true)
+            - closedHeld
+            - Math.max(used, closedUsed));
   }
 
   /**
@@ -58,36 +63,36 @@ public final class Restatement {
    * @param holds within what {@link #closedSpanOf} and {@link #roomForHolds} allow
    */
   public void restate(CounterKey period, long work, long refunded, List<Held> holds) {
-    Tab tab = tab(period);
-    kept.put(tab, holds);
-    for (Span span : tab.spans) {
+    PeriodSpending spending = spendingOf(period);
+    kept.put(spending, holds);
+    for (Span span : spending.spans) {
       span.add(new Usage(0, -span.held(), -span.holds()));
     }
     for (Held hold : holds) {
-      tab.spansOf(hold.keysSpan).getFirst().add(Usage.ofHold(hold.amount));
+      spending.spansOf(hold.keysSpan).getFirst().add(Usage.ofHold(hold.amount));
     }
     // Refunds raise a limit only as far as the greatest amount.
-    tab.refunded = Math.min(Math.min(work, refunded), Rules.MAX_AMOUNT - tab.totals.paid);
-    addWork(period, work - tab.refunded - tab.totals.work);
-    if (tab.isCurrent() && !tab.soft) {
-      Span open = tab.spans.getLast();
+    spending.refunded = Math.min(Math.min(work, refunded), Rules.MAX_AMOUNT - spending.totals.paid);
+    addWork(period, work - spending.refunded - spending.totals.work);
+    if (spending.isCurrent() && !spending.soft) {
+      Span open = spending.spans.getLast();
       open.addPaid(Math.max(0, open.held() - open.paid()));
     }
   }
 
   /** Counts it in the period's last span. A negative amount comes off the newest spans. */
   public void addWork(CounterKey period, long amount) {
-    Tab tab = tab(period);
-    if (tab.spans.isEmpty()) {
-      tab.spans.add(new Span(tab, tab.firstSpan));
+    PeriodSpending spending = spendingOf(period);
+    if (spending.spans.isEmpty()) {
+      spending.spans.add(new Span(spending, spending.firstSpan));
     }
     long rest = amount;
-    for (Span span : tab.spans.reversed()) {
+    for (Span span : spending.spans.reversed()) {
       long part = Math.max(rest, -span.work());
       span.add(Usage.ofWork(part));
       rest -= part;
-      if (books.isOpen(span)) {
-        span.addPaid(Math.min(0, span.work() + (tab.soft ? 0 : span.held()) - span.paid()));
+      if (state.isOpen(span)) {
+        span.addPaid(Math.min(0, span.work() + (spending.soft ? 0 : span.held()) - span.paid()));
       } else if (span.unpaid() < 0) {
         span.parts.last(-span.unpaid()).forEach(span::giveBack);
         // Folding has dropped the sources of any rest.
@@ -98,7 +103,7 @@ public final class Restatement {
 
   /** After every period or none has been restated. */
   public void finish() {
-    for (Tab waiting : books.tabs) {
+    for (PeriodSpending waiting : state.periods) {
       if (waiting.awaitedHolds > 0 && !kept.isEmpty()) {
         waiting.awaitedHolds =
             kept.entrySet().stream()
@@ -108,15 +113,15 @@ public final class Restatement {
                 .count();
       }
     }
-    new Settlement(books).run();
-    for (Tab tab : books.tabs) {
-      for (Span span : tab.spans.reversed()) {
-        span.add(Usage.ofWork(-Math.min(tab.excessDebt(), span.debt())));
+    new Settlement(state).run();
+    for (PeriodSpending spending : state.periods) {
+      for (Span span : spending.spans.reversed()) {
+        span.add(Usage.ofWork(-Math.min(spending.excessDebt(), span.debt())));
       }
     }
   }
 
-  private Tab tab(CounterKey period) {
-    return books.findTab(period).orElseThrow();
+  private PeriodSpending spendingOf(CounterKey period) {
+    return state.findPeriod(period).orElseThrow();
   }
 }

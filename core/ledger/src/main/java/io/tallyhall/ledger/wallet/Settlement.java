@@ -12,101 +12,104 @@ import java.util.Set;
 final class Settlement {
   private record Figures(long sizeLeft, long rolled, long debt) {}
 
-  private final Books books;
+  private final WalletState state;
 
-  /** Whether room has come free since the oldest debt last had its turn. */
+  /** Whether room has come free since the oldest debt was last settled. */
   private boolean hasFreed;
 
-  Settlement(Books books) {
-    this.books = books;
+  Settlement(WalletState state) {
+    this.state = state;
   }
 
   void run() {
-    List<Tab> tabs = books.tabs.stream().filter(tab -> !tab.isFinal()).toList();
-    Map<Source, Tab> lastBySize = new HashMap<>();
-    tabs.forEach(tab -> lastBySize.put(tab.size, tab));
-    if (books.isOpenSpanPinned()) {
-      settleAll(tabs.stream().filter(tab -> !tab.isCurrent()).toList(), lastBySize);
+    List<PeriodSpending> periods =
+        state.periods.stream().filter(period -> !period.isFinal()).toList();
+    Map<Source, PeriodSpending> lastBySize = new HashMap<>();
+    periods.forEach(period -> lastBySize.put(period.size, period));
+    if (state.isOpenSpanPinned()) {
+      settleAll(periods.stream().filter(period -> !period.isCurrent()).toList(), lastBySize);
       // Or an older debt would take what the open span lets go, before grants that pay sooner.
-      tabs.stream().filter(Tab::isCurrent).forEach(this::relieveBySize);
-      books.unpinOpenSpan();
+      periods.stream().filter(PeriodSpending::isCurrent).forEach(this::relieveBySize);
+      state.unpinOpenSpan();
     }
-    settleAll(tabs, lastBySize);
+    settleAll(periods, lastBySize);
     Set<Source> sizesInUse = new HashSet<>();
-    for (Tab tab : books.tabs) {
-      if (tab.isRunning() || tab.holds() > 0) {
-        sizesInUse.add(tab.size);
+    for (PeriodSpending period : state.periods) {
+      if (period.isRunning() || period.holds() > 0) {
+        sizesInUse.add(period.size);
       }
     }
-    for (Tab tab : tabs) {
-      tab.dropEmptySpans();
-      boolean waits = tab.holds() > 0 || (tab.awaitedHolds > 0 && mayYetBePaid(tab, sizesInUse));
+    for (PeriodSpending period : periods) {
+      period.dropEmptySpans();
+      boolean waits =
+          period.holds() > 0 || (period.awaitedHolds > 0 && mayYetBePaid(period, sizesInUse));
       if (!waits) {
-        tab.awaitedHolds = 0;
-        tab.stage = tab.isRunning() ? tab.stage : Tab.Stage.FINAL;
+        period.awaitedHolds = 0;
+        period.stage = period.isRunning() ? period.stage : PeriodSpending.Stage.FINAL;
       }
     }
   }
 
   /**
-   * A size gets more only from the tabs that share it, or back from the balance unless it is cut.
+   * A size gets more only from the periods that share it, or back from the balance unless it is
+   * cut.
    */
-  private static boolean mayYetBePaid(Tab tab, Set<Source> sizesInUse) {
+  private static boolean mayYetBePaid(PeriodSpending period, Set<Source> sizesInUse) {
     boolean isSpentForGood =
-        (tab.size.left < 0 || tab.size.rolled == 0) && !sizesInUse.contains(tab.size);
-    return tab.mayCallBack()
-        && (!isSpentForGood || tab.reach.hasAny(it -> it.isLive() && !it.isSize()));
+        (period.size.left < 0 || period.size.rolled == 0) && !sizesInUse.contains(period.size);
+    return period.mayCallBack()
+        && (!isSpentForGood || period.reach.hasAny(it -> it.isLive() && !it.isSize()));
   }
 
-  private void settleAll(List<Tab> tabs, Map<Source, Tab> lastBySize) {
+  private void settleAll(List<PeriodSpending> periods, Map<Source, PeriodSpending> lastBySize) {
     List<Figures> before;
     do {
-      before = figures(tabs);
-      List<Tab> debtors = new ArrayList<>();
-      for (Tab tab : tabs) {
-        settle(tab, debtors);
-        // A size rolls over only after every tab that shares it has had its turn.
-        rollOver(tab.size, tab.equals(lastBySize.get(tab.size)));
+      before = figures(periods);
+      List<PeriodSpending> debtors = new ArrayList<>();
+      for (PeriodSpending period : periods) {
+        settle(period, debtors);
+        // A size rolls over only after every period that shares it has been settled.
+        rollOver(period.size, period.equals(lastBySize.get(period.size)));
       }
-    } while (!before.equals(figures(tabs)));
+    } while (!before.equals(figures(periods)));
   }
 
-  private static List<Figures> figures(List<Tab> tabs) {
-    return tabs.stream()
-        .map(tab -> new Figures(tab.size.left, tab.size.rolled, tab.debt()))
+  private static List<Figures> figures(List<PeriodSpending> periods) {
+    return periods.stream()
+        .map(period -> new Figures(period.size.left, period.size.rolled, period.debt()))
         .toList();
   }
 
-  /** {@code debtors} are the earlier tabs that have had their turn and still have a debt. */
-  private void settle(Tab tab, List<Tab> debtors) {
-    Source size = tab.size;
-    if (tab.soft
-        && tab.isCurrent()
+  /** {@code debtors} are the earlier periods that have been settled and still have a debt. */
+  private void settle(PeriodSpending period, List<PeriodSpending> debtors) {
+    Source size = period.size;
+    if (period.soft
+        && period.isCurrent()
         && size.left < 0
-        && books.pledges(tab.totals.holding.stream()).of(size) > 0) {
+        && state.pledges(period.totals.holding.stream()).of(size) > 0) {
       // A soft limit's cut stops at what is used, whatever is held.
-      unpledge(tab, Rules.MAX_AMOUNT);
+      unpledge(period, Rules.MAX_AMOUNT);
     }
-    relieveBySize(tab);
+    relieveBySize(period);
     if (hasFreed) {
       // The grants that this has freed pay the oldest debt first.
       hasFreed = false;
       debtors.forEach(this::repay);
       debtors.removeIf(debtor -> debtor.debt() <= 0);
     }
-    if (tab.debt() > 0) {
-      repay(tab);
+    if (period.debt() > 0) {
+      repay(period);
     }
-    if (tab.debt() > 0) {
-      debtors.add(tab);
+    if (period.debt() > 0) {
+      debtors.add(period);
     }
   }
 
-  private void rollOver(Source size, boolean hasHadAllTurns) {
+  private void rollOver(Source size, boolean allAreSettled) {
     size.lapsed = Math.min(size.lapsed, Math.max(0, size.left));
-    if (size.rollsUpTo > 0 && size.left > size.lapsed && hasHadAllTurns) {
+    if (size.rollsUpTo > 0 && size.left > size.lapsed && allAreSettled) {
       // Work that came while a hold was open must make no room for what that hold frees.
-      long balance = books.rolledOver() + books.rolloverUsedByCurrent();
+      long balance = state.rolledOver() + state.rolloverUsedByCurrent();
       long most = Math.min(size.rollsUpTo - balance, size.rollsAtMost - size.rolled);
       roll(size, Math.clamp(most, 0, size.left - size.lapsed));
       // What met a full balance must not roll over later, when work has made room.
@@ -114,49 +117,51 @@ final class Settlement {
     }
   }
 
-  private void relieveBySize(Tab tab) {
-    Source size = tab.size;
+  private void relieveBySize(PeriodSpending period) {
+    Source size = period.size;
     long before = size.left;
-    new Relief(size, tab.isCurrent() ? size.left : books.roomInSize(tab), tab.spans).apply();
+    new Relief(size, period.isCurrent() ? size.left : state.roomInSize(period), period.spans)
+        .apply();
     hasFreed |= size.left != before;
   }
 
-  private void repay(Tab tab) {
-    callBackSize(tab, tab.debt());
-    books.pay(tab.spans, Span::debt, books.room(tab, tab.debt()));
-    if (tab.soft && tab.debt() > 0) {
-      Parts freed = unpledge(tab, tab.debt());
+  private void repay(PeriodSpending period) {
+    callBackSize(period, period.debt());
+    state.pay(period.spans, Span::debt, state.room(period, period.debt()));
+    if (period.soft && period.debt() > 0) {
+      Parts freed = unpledge(period, period.debt());
       // What a size gets back pays for its cut first.
-      freed.set(tab.size, Math.clamp(tab.size.left, 0, freed.of(tab.size)));
-      books.pay(tab.spans, Span::debt, freed);
+      freed.set(period.size, Math.clamp(period.size.left, 0, freed.of(period.size)));
+      state.pay(period.spans, Span::debt, freed);
     }
   }
 
-  /** How much of its size the tab can fetch back out of the rollover balance. */
-  private long sizeToCallBack(Tab tab, long wanted) {
-    if (tab.size.rolled == 0) {
+  /** How much of its size the period can fetch back out of the rollover balance. */
+  private long sizeToCallBack(PeriodSpending period, long wanted) {
+    if (period.size.rolled == 0) {
       return 0;
     }
-    long lacking = Math.min(wanted, tab.reach.of(tab.size)) - books.spare(tab.size);
-    // What came back to a size that has been cut would pay for the cut, and not for the tab.
-    long rolled = tab.size.left < 0 ? 0 : tab.size.rolled;
-    return Math.clamp(lacking, 0, Math.min(rolled, books.spare(books.rollover())));
+    long lacking = Math.min(wanted, period.reach.of(period.size)) - state.spare(period.size);
+    // What came back to a size that has been cut would pay for the cut, and not for the period.
+    long rolled = period.size.left < 0 ? 0 : period.size.rolled;
+    return Math.clamp(lacking, 0, Math.min(rolled, state.spare(state.rollover())));
   }
 
-  void callBackSize(Tab tab, long wanted) {
-    roll(tab.size, -sizeToCallBack(tab, Math.min(wanted, tab.headroom())));
+  void callBackSize(PeriodSpending period, long wanted) {
+    roll(period.size, -sizeToCallBack(period, Math.min(wanted, period.headroom())));
   }
 
   /**
-   * Takes up to that much from a soft tab's holds, and returns what it took. The last source goes
-   * first, whichever span has it, since only then does a sum of calls take what each would have.
+   * Takes up to that much from a soft period's holds, and returns what it took. The last source
+   * goes first, whichever span has it, since only then does a sum of calls take what each would
+   * have.
    */
-  Parts unpledge(Tab tab, long amount) {
-    Parts freed = books.pledges(tab.totals.holding.stream()).last(amount);
+  Parts unpledge(PeriodSpending period, long amount) {
+    Parts freed = state.pledges(period.totals.holding.stream()).last(amount);
     Parts rest = freed.first(amount);
     hasFreed |= !freed.sources().isEmpty();
-    for (Span span : tab.spans.reversed()) {
-      Parts pledges = books.pledges(span);
+    for (Span span : period.spans.reversed()) {
+      Parts pledges = state.pledges(span);
       for (Source source : pledges.sources()) {
         long part = Math.min(pledges.of(source), rest.of(source));
         span.giveBack(source, part);
@@ -171,7 +176,7 @@ final class Settlement {
       hasFreed = true;
       size.left -= amount;
       size.rolled += amount;
-      books.rollover().left += amount;
+      state.rollover().left += amount;
     }
   }
 }

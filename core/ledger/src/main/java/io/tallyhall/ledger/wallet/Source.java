@@ -32,7 +32,7 @@ final class Source implements Comparable<Source> {
   final long expiresAtMs;
   long grantedInMs;
 
-  /** Which tabs a plain grant or refunded room belongs to: see {@link Tab#family}. */
+  /** Which periods a plain grant or refunded room belongs to: see {@link PeriodSpending#family}. */
   long family;
 
   long amount;

@@ -2,7 +2,7 @@ package io.tallyhall.ledger.wallet;
 
 /** The keys that one period admitted between two changes of its sources. */
 final class Span {
-  final Tab tab;
+  final PeriodSpending period;
 
   /** Its keys have this span number or a greater one, up to the next span's. */
   final long number;
@@ -19,8 +19,8 @@ final class Span {
   /** For work and for holds. */
   private long paid;
 
-  Span(Tab tab, long number) {
-    this.tab = tab;
+  Span(PeriodSpending period, long number) {
+    this.period = period;
     this.number = number;
   }
 
@@ -41,22 +41,22 @@ final class Span {
   }
 
   void add(Usage change) {
-    tab.totals.leaveOut(this);
+    period.totals.leaveOut(this);
     work += change.work();
     held += change.held();
     holds += change.holds();
-    tab.totals.include(this);
+    period.totals.include(this);
   }
 
   void addPaid(long amount) {
-    tab.totals.leaveOut(this);
+    period.totals.leaveOut(this);
     paid += amount;
-    tab.totals.include(this);
+    period.totals.include(this);
   }
 
   /** A hard limit pays for its holds first, and a soft one for its work. */
   long used() {
-    return tab.soft ? Math.min(work, paid) : paid - held;
+    return period.soft ? Math.min(work, paid) : paid - held;
   }
 
   long debt() {
@@ -65,7 +65,7 @@ final class Span {
 
   /** What its work and holds lack of being paid for; negative if they have too much. */
   long unpaid() {
-    return work + Tab.bounded(held) - paid;
+    return work + PeriodSpending.bounded(held) - paid;
   }
 
   boolean isEmpty() {
@@ -82,7 +82,7 @@ final class Span {
     parts.add(source, amount);
     addPaid(amount);
     source.left -= amount;
-    tab.noteSpare(source, -amount);
+    period.noteSpare(source, -amount);
   }
 
   void giveBack(Source source, long amount) {

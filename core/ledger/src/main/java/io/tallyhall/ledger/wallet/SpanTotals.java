@@ -3,7 +3,7 @@ package io.tallyhall.ledger.wallet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** The sums of one tab's spans. Each grant adds a span, so no call can afford to add them up. */
+/** The sums of one period's spans. Each grant adds a span, so no call can afford to add them up. */
 final class SpanTotals {
   /** The spans that have holds, in no useful order. */
   final Set<Span> holding = new LinkedHashSet<>(2);

@@ -27,18 +27,18 @@ import org.jspecify.annotations.Nullable;
 public final class Wallet {
   private static final int WALLET_BYTES = 240;
   private static final int SOURCE_BYTES = 200;
-  private static final int TAB_BYTES = 440;
+  private static final int PERIOD_BYTES = 440;
   private static final int SPAN_BYTES = 240;
   private static final int PART_BYTES = 64;
 
-  private final Books books;
+  private final WalletState state;
 
   public Wallet() {
-    this(new Books());
+    this(new WalletState());
   }
 
-  Wallet(Books books) {
-    this.books = books;
+  Wallet(WalletState state) {
+    this.state = state;
   }
 
   /**
@@ -47,30 +47,30 @@ public final class Wallet {
    * @param predecessor the period whose size it goes on spending, if that still runs
    */
   public void enter(Terms terms, @Nullable CounterKey predecessor, long nextSpan) {
-    new Succession(books, nextSpan).enter(terms, predecessor);
+    new Succession(state, nextSpan).enter(terms, predecessor);
     settle();
   }
 
   /** In place of entering and ending that many periods with no usage. None may be current. */
   public void rollIdlePeriods(long periods, long size, long upTo) {
-    long lacking = Math.max(0, upTo - books.rolledOver());
-    books.rollover().left += size > 0 && periods > lacking / size ? lacking : periods * size;
+    long lacking = Math.max(0, upTo - state.rolledOver());
+    state.rollover().left += size > 0 && periods > lacking / size ? lacking : periods * size;
     settle();
   }
 
   /** For a limit that is deleted. Its holds and refunds go on as before. */
   public void stopRollover() {
-    books.tabs.forEach(tab -> tab.rollover = 0);
+    state.periods.forEach(spending -> spending.rollover = 0);
   }
 
   /** A period must be current, and the key must be {@link #findGrant new}. */
   public void grant(Grant grant, long nextSpan) {
-    Tab current = books.current();
+    PeriodSpending current = state.current();
     if (current == null || findGrant(grant.key()).isPresent()) {
       throw new AssertionError("cannot add " + grant);
     }
-    books.closeSpan(nextSpan);
-    Source source = grant.addTo(books);
+    state.closeSpan(nextSpan);
+    Source source = grant.addTo(state);
     source.left = grant.amount();
     source.family = current.family;
     source.fromSpan = nextSpan;
@@ -79,21 +79,21 @@ public final class Wallet {
 
   /** For a known grant. Returns {@link #takenBack}. */
   public long takeBack(String key, long nextSpan) {
-    Source grant = books.findGrant(key).orElseThrow();
-    new Endings(books, nextSpan).takeBack(grant);
+    Source grant = state.findGrant(key).orElseThrow();
+    new Endings(state, nextSpan).takeBack(grant);
     settle();
     return grant.takenBack;
   }
 
   /** For a workspace that is deleted. The rollover balance ends too. */
   public void endAllCredit(long nextSpan) {
-    new Endings(books, nextSpan).endAllCredit();
+    new Endings(state, nextSpan).endAllCredit();
     settle();
   }
 
   /** When credit or a period next ends; {@link Answer#NEVER} if none will. */
   public long dueAtMs() {
-    return Endings.dueAtMs(books);
+    return Endings.dueAtMs(state);
   }
 
   /**
@@ -101,7 +101,7 @@ public final class Wallet {
    * before, and the next period is {@link #enter entered} afterwards.
    */
   public void applyNextDue(long nextSpan) {
-    new Endings(books, nextSpan).applyNextDue();
+    new Endings(state, nextSpan).applyNextDue();
     settle();
   }
 
@@ -110,7 +110,7 @@ public final class Wallet {
    * Outlook#sourcesEndAtMs}. Returns the last of them.
    */
   public long endReplacedPeriods(long throughMs) {
-    long lastMs = Endings.endReplacedPeriods(books, throughMs);
+    long lastMs = Endings.endReplacedPeriods(state, throughMs);
     settle();
     return lastMs;
   }
@@ -120,15 +120,15 @@ public final class Wallet {
    * #room}. Calls on the open span may come as one sum, except while it {@link #needsEachCall}.
    */
   public void count(CounterKey period, long keysSpan, Usage change, long nextSpan) {
-    new Counting(books, nextSpan).count(tab(period), keysSpan, change);
+    new Counting(state, nextSpan).count(spendingOf(period), keysSpan, change);
   }
 
   /** Gives back the room of work in that period, unless the period is over. */
   public void refund(CounterKey period, long keysSpan, long amount, long nextSpan) {
-    books
-        .findTab(period)
-        .filter(Tab::isRunning)
-        .ifPresent(tab -> new Counting(books, nextSpan).refund(tab, keysSpan, amount));
+    state
+        .findPeriod(period)
+        .filter(PeriodSpending::isRunning)
+        .ifPresent(spending -> new Counting(state, nextSpan).refund(spending, keysSpan, amount));
   }
 
   /**
@@ -137,38 +137,38 @@ public final class Wallet {
    * @param oldestPeriodMs plain grants stay known if their period starts no earlier
    */
   public void fold(long oldestKeysSpan, long oldestPeriodMs) {
-    new Folding(books).fold(oldestKeysSpan, oldestPeriodMs);
+    new Folding(state).fold(oldestKeysSpan, oldestPeriodMs);
   }
 
   public void forgetFinalPeriods() {
-    books.tabs.removeIf(Tab::isFinal);
+    state.periods.removeIf(PeriodSpending::isFinal);
   }
 
   /** Drops its period and ends its spent credit, if it {@link Outlook#hasOnlyASize}. */
   public void rest() {
-    books.tabs.clear();
-    books.sources.stream()
+    state.periods.clear();
+    state.sources.stream()
         .filter(source -> source.isCredit() && source.isLive())
-        .forEach(source -> source.untilSpan = books.spanNumber);
+        .forEach(source -> source.untilSpan = state.spanNumber);
   }
 
   /** The last {@code nextSpan} that it has had a use for. */
   public long spanNumber() {
-    return books.spanNumber;
+    return state.spanNumber;
   }
 
   /** The least {@code nextSpan} that it would take. */
   public long leastNextSpan() {
-    return books.spanNumber + (books.isInUse(books.spanNumber) ? 1 : 0);
+    return state.spanNumber + (state.isInUse(state.spanNumber) ? 1 : 0);
   }
 
   /** What its keeper must know beyond the amounts. */
   public Outlook outlook() {
-    return new Outlook(books);
+    return new Outlook(state);
   }
 
   public boolean isInOpenSpan(CounterKey period, long keysSpan) {
-    return tab(period).spansOf(keysSpan).stream().anyMatch(books::isOpen);
+    return spendingOf(period).spansOf(keysSpan).stream().anyMatch(state::isOpen);
   }
 
   /**
@@ -176,68 +176,73 @@ public final class Wallet {
    * calls matters. A split workspace must then keep the current budget gathered.
    */
   public boolean needsEachCall() {
-    Tab current = books.current();
+    PeriodSpending current = state.current();
     return current != null
         && ((!current.soft && current.debt() > 0)
-            || books.tabs.stream()
-                .anyMatch(tab -> tab.mayCallBack() || tab.waitsFor(current.size)));
+            || state.periods.stream()
+                .anyMatch(spending -> spending.mayCallBack() || spending.waitsFor(current.size)));
   }
 
   /** The most that a hard limit can admit in that period, or add to one of its holds. */
   public long room(CounterKey period) {
-    Tab tab = tab(period);
-    if (tab.isCurrent() || tab.size.rolled == 0) {
-      return books.roomIn(tab, _ -> true);
+    PeriodSpending spending = spendingOf(period);
+    if (spending.isCurrent() || spending.size.rolled == 0) {
+      return state.roomIn(spending, _ -> true);
     }
     Wallet trial = copy();
-    new Settlement(trial.books).callBackSize(trial.tab(period), Rules.MAX_AMOUNT);
-    return trial.books.roomIn(trial.tab(period), _ -> true);
+    new Settlement(trial.state).callBackSize(trial.spendingOf(period), Rules.MAX_AMOUNT);
+    return trial.state.roomIn(trial.spendingOf(period), _ -> true);
   }
 
   public Reading reading(CounterKey period) {
-    return reading(tab(period));
+    return reading(spendingOf(period));
   }
 
   public Statement statement(CounterKey period) {
-    return statement(tab(period));
+    return statement(spendingOf(period));
   }
 
   /** Of all the periods that it has not forgotten, the current one last. */
   public List<Statement> statements() {
-    return books.tabs.stream().map(this::statement).toList();
+    return state.periods.stream().map(this::statement).toList();
   }
 
-  private Statement statement(Tab tab) {
+  private Statement statement(PeriodSpending spending) {
     long kept = 0;
-    for (Span span : tab.totals.holding) {
+    for (Span span : spending.totals.holding) {
       if (span.parts.hasAny(it -> !it.isLive())) {
         kept += span.parts.last(span.paid() - span.used()).only(it -> !it.isLive()).sum();
       }
     }
     return new Statement(
-        tab.key, reading(tab), tab.debt(), tab.refunded, kept, Math.max(0, -tab.size.left));
+        spending.key,
+        reading(spending),
+        spending.debt(),
+        spending.refunded,
+        kept,
+        Math.max(0, -spending.size.left));
   }
 
-  private Reading reading(Tab tab) {
+  private Reading reading(PeriodSpending spending) {
     long room =
-        tab.isCurrent() || tab.debt() > 0
-            ? books.roomIn(tab, source -> tab.isCurrent() || !source.isCredit())
-            : tab.unspent();
+        spending.isCurrent() || spending.debt() > 0
+            ? state.roomIn(spending, source -> spending.isCurrent() || !source.isCredit())
+            : spending.unspent();
     return new Reading(
-        tab.taken() + room,
-        tab.refunded + tab.totals.used,
-        Tab.bounded(tab.totals.held),
-        Math.min(tab.debt(), Rules.MAX_AMOUNT),
-        tab.isFinal());
+        spending.taken() + room,
+        spending.refunded + spending.totals.used,
+        PeriodSpending.bounded(spending.totals.held),
+        Math.min(spending.debt(), Rules.MAX_AMOUNT),
+        spending.isFinal());
   }
 
   /**
    * The credit and the current period's grants that have something left, in the order of paying.
    */
   public List<Balance> balances() {
-    Tab current = books.current();
-    Parts pledges = books.pledges();
-    Parts left = books.spare();
+    PeriodSpending current = state.current();
+    Parts pledges = state.pledges();
+    Parts left = state.spare();
     pledges.forEach(left::add);
     return left
         .only(it -> it.isCredit() || (current != null && current.maySpend(it)))
@@ -250,7 +255,7 @@ public final class Wallet {
 
   /** The same, if the open span has that much work which is yet to be counted. */
   public List<Balance> balancesAfter(long work) {
-    Tab current = books.current();
+    PeriodSpending current = state.current();
     if (current == null || work <= 0) {
       return balances();
     }
@@ -263,27 +268,27 @@ public final class Wallet {
   }
 
   public Optional<Grant> findGrant(String key) {
-    return books.findGrant(key).map(Grant::of);
+    return state.findGrant(key).map(Grant::of);
   }
 
   public boolean isTakenBack(String key) {
-    return books.findGrant(key).filter(Source::isTakenBack).isPresent();
+    return state.findGrant(key).filter(Source::isTakenBack).isPresent();
   }
 
   /** What was neither spent nor pledged of such a grant, and what holds have given back since. */
   public long takenBack(String key) {
-    return books.findGrant(key).orElseThrow().takenBack;
+    return state.findGrant(key).orElseThrow().takenBack;
   }
 
   /** An estimate from above of the heap that it takes. */
   public long footprintBytes() {
     long bytes = WALLET_BYTES;
-    for (Source source : books.sources) {
+    for (Source source : state.sources) {
       bytes += SOURCE_BYTES + 2L * source.key.length();
     }
-    for (Tab tab : books.tabs) {
-      bytes += TAB_BYTES + bytesOf(tab.reach);
-      for (Span span : tab.spans) {
+    for (PeriodSpending spending : state.periods) {
+      bytes += PERIOD_BYTES + bytesOf(spending.reach);
+      for (Span span : spending.spans) {
         bytes += SPAN_BYTES + bytesOf(span.parts);
       }
     }
@@ -307,7 +312,7 @@ public final class Wallet {
 
   /** Each source and span may begin a new piece. */
   public void write(Supplier<ByteWriter> pieces) {
-    BooksCodec.write(books, pieces);
+    WalletCodec.write(state, pieces);
   }
 
   public static Wallet read(ByteReader in) {
@@ -315,18 +320,18 @@ public final class Wallet {
   }
 
   public static Wallet read(Supplier<ByteReader> pieces) {
-    return new Wallet(new BooksCodec(pieces).read());
+    return new Wallet(new WalletCodec(pieces).read());
   }
 
-  Books books() {
-    return books;
+  WalletState state() {
+    return state;
   }
 
-  private Tab tab(CounterKey period) {
-    return books.findTab(period).orElseThrow();
+  private PeriodSpending spendingOf(CounterKey period) {
+    return state.findPeriod(period).orElseThrow();
   }
 
   private void settle() {
-    new Settlement(books).run();
+    new Settlement(state).run();
   }
 }

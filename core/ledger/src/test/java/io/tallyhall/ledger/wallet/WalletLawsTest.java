@@ -14,7 +14,7 @@ class WalletLawsTest {
 
   @Test
   void everyUnitOfEverySourceIsSpentOnceOrIsStillThere() {
-    forEachStep(Till.Habit.PLAIN, (_, till, _) -> assertConserved(till.view().books()));
+    forEachStep(Till.Habit.PLAIN, (_, till, _) -> assertConserved(till.view().state()));
   }
 
   @Test
@@ -37,9 +37,9 @@ class WalletLawsTest {
     forEachStep(
         Till.Habit.PLAIN,
         (before, till, _) -> {
-          for (Tab tab : before.books().tabs) {
-            Reading was = before.reading(tab.key);
-            Reading is = till.view().reading(tab.key);
+          for (PeriodSpending period : before.state().periods) {
+            Reading was = before.reading(period.key);
+            Reading is = till.view().reading(period.key);
             assertThat(is.used()).isGreaterThanOrEqualTo(was.used());
             if (was.isFinal()) {
               assertThat(bill(is)).isEqualTo(bill(was));
@@ -86,27 +86,30 @@ class WalletLawsTest {
     }
   }
 
-  private static void assertConserved(Books books) {
+  private static void assertConserved(WalletState state) {
     Parts spent = new Parts();
-    for (Span span : books.spans().toList()) {
-      Parts parts = books.isOpen(span) ? books.openParts() : span.parts;
+    for (Span span : state.spans().toList()) {
+      Parts parts = state.isOpen(span) ? state.openParts() : span.parts;
       parts.forEach((_, part) -> assertThat(part).isNotNegative());
       parts.forEach(spent::add);
       assertThat(parts.sum()).isEqualTo(span.paid());
       assertThat(span.used()).isBetween(0L, span.work());
       assertThat(span.unpaid()).isNotNegative();
     }
-    for (Tab tab : books.tabs) {
-      assertThat(List.of(tab.totals.work, tab.totals.held, tab.totals.paid, tab.debt()))
+    for (PeriodSpending period : state.periods) {
+      assertThat(List.of(period.totals.work, period.totals.held, period.totals.paid, period.debt()))
           .containsExactly(
-              tab.sum(Span::work), tab.sum(Span::held), tab.sum(Span::paid), tab.sum(Span::debt));
-      assertThat(tab.totals.holding.stream().mapToLong(Span::holds).sum())
-          .isEqualTo(tab.holds())
-          .isEqualTo(tab.sum(Span::holds));
+              period.sum(Span::work),
+              period.sum(Span::held),
+              period.sum(Span::paid),
+              period.sum(Span::debt));
+      assertThat(period.totals.holding.stream().mapToLong(Span::holds).sum())
+          .isEqualTo(period.holds())
+          .isEqualTo(period.sum(Span::holds));
     }
-    long rolled = books.sources.stream().mapToLong(source -> source.rolled).sum();
-    Parts spare = books.spare();
-    for (Source source : books.sources) {
+    long rolled = state.sources.stream().mapToLong(source -> source.rolled).sum();
+    Parts spare = state.spare();
+    for (Source source : state.sources) {
       if (source.kind != Source.Kind.ROLLOVER) {
         long rest = source.isLive() && source.left > 0 ? spare.of(source) : source.left;
         assertThat(spent.of(source) + source.rolled + rest).isEqualTo(source.amount);

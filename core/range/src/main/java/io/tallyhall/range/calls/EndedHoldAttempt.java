@@ -106,13 +106,13 @@ final class EndedHoldAttempt extends KeyAttempt {
     } else if (answer instanceof Answer.Found found) {
       new RefundSearch(calls, attempt, found).begin();
     } else {
-      replyInTurn(answer);
+      replyInLogOrder(answer);
     }
   }
 
   private void close() {
     if (mayHaveLostRecordsSince(lastStoredMs())) {
-      replyInTurn(ADDITIONS_LOST);
+      replyInLogOrder(ADDITIONS_LOST);
     } else {
       propose(
           new Command.RecordWork(
@@ -131,11 +131,11 @@ final class EndedHoldAttempt extends KeyAttempt {
             ? null
             : PartyBudgets.uncountedMeter(limitSet(), Details.partyOf(details), excess);
     if (mayHaveLostRecordsSince(lastStoredMs())) {
-      replyInTurn(ADDITIONS_LOST);
+      replyInLogOrder(ADDITIONS_LOST);
     } else if (uncapped != null && awaitsAChange()) {
       refuse(CHANGE_IS_DUE);
     } else if (uncapped != null) {
-      replyInTurn(Replies.noLimit(uncapped));
+      replyInLogOrder(Replies.noLimit(uncapped));
     } else if (!term.time().isKnown()) {
       refuse(RangeRefusals.NO_TIME);
     } else {
@@ -168,7 +168,7 @@ final class EndedHoldAttempt extends KeyAttempt {
     }
   }
 
-  private void replyInTurn(Answer answer) {
+  private void replyInLogOrder(Answer answer) {
     unchanged = answer;
     propose(null);
   }

@@ -56,11 +56,11 @@ public final class FeedRead {
       // What is stored never changes, so even a deposed leader may give it.
       read.scan(cursor);
     } else {
-      ReadStep.submit(term, attempt, read::inTurn);
+      ReadStep.submit(term, attempt, read::readInLogOrder);
     }
   }
 
-  private @Nullable Answer inTurn() {
+  private @Nullable Answer readInLogOrder() {
     FeedCursor cursor = request.cursor();
     if (ledger.restoreState().isLoading()) {
       term.node().redispatch(attempt);

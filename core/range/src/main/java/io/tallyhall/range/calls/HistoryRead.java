@@ -25,10 +25,10 @@ public final class HistoryRead {
   private HistoryRead() {}
 
   public static void start(LeaderTerm term, RangeAttempt attempt, ReadHistory request) {
-    ReadStep.submit(term, attempt, () -> inTurn(term, attempt, request));
+    ReadStep.submit(term, attempt, () -> readInLogOrder(term, attempt, request));
   }
 
-  private static @Nullable Answer inTurn(
+  private static @Nullable Answer readInLogOrder(
       LeaderTerm term, RangeAttempt attempt, ReadHistory request) {
     LedgerState ledger = term.ledger();
     Position position = request.position();

@@ -67,7 +67,7 @@ public final class HoldSweeper {
   private final Map<Long, Queue<HoldTerms>> costlyToCome = new HashMap<>();
 
   /** The holds that this sweep has found, which home will end in the order of their expiries. */
-  private final List<HoldTerms> inTurn = new ArrayList<>();
+  private final List<HoldTerms> endingAtHome = new ArrayList<>();
 
   /** The holds that this sweep has found to wait only for earlier holds. */
   private final List<HoldTerms> following = new ArrayList<>();
@@ -102,7 +102,7 @@ public final class HoldSweeper {
     skippedAny = false;
     costlyToCome.clear();
     ledger.holds().scanDue(nowMs, this::expire);
-    claimInTurn();
+    claimInOrder();
     submitFollowing();
     if (!behind && !skippedAny && claimedEnds == 0) {
       overdue.noteSwept();
@@ -135,20 +135,20 @@ public final class HoldSweeper {
     Position position = hold.position();
     Cost totals = hold.totals();
     Account account = ledger.accounts().get(position, hold.rank());
-    var turns = new ExpiryOrder(ledger, account, time.nowMs());
+    var expiryOrder = new ExpiryOrder(ledger, account, time.nowMs());
     skippedAny |= account.keepsOrder();
     if (awaitsAnnouncement(account)) {
       skippedAny = true;
       return;
-    } else if (turns.mustWait(hold, totals)) {
+    } else if (expiryOrder.mustWait(hold, totals)) {
       skippedAny = true;
-      if (!turns.awaitsAnEvent(hold, totals) && !turns.needsAClaim(hold)) {
+      if (!expiryOrder.awaitsAnEvent(hold, totals) && !expiryOrder.needsAClaim(hold)) {
         following.add(hold);
       }
       return;
-    } else if (totals == null && turns.needsAClaim(hold)) {
+    } else if (totals == null && expiryOrder.needsAClaim(hold)) {
       if (hasRoomForClaims()) {
-        inTurn.add(hold);
+        endingAtHome.add(hold);
       }
       return;
     } else if (account.keepsOrder() || totals != null) {
@@ -197,7 +197,7 @@ public final class HoldSweeper {
         && (!account.order().isAnnounced() || (account.awaitsAWallet() && !account.isShared()));
   }
 
-  /** The log keeps their order, and apply checks each one's turn again. */
+  /** The log keeps their order, and apply checks that order again. */
   private void submitFollowing() {
     following.sort(BY_EXPIRY);
     for (HoldTerms hold : following) {
@@ -211,17 +211,17 @@ public final class HoldSweeper {
   }
 
   /** Oldest first, or those that home puts off could keep out the one that they wait for. */
-  private void claimInTurn() {
-    inTurn.sort(BY_EXPIRY);
-    for (HoldTerms hold : inTurn) {
+  private void claimInOrder() {
+    endingAtHome.sort(BY_EXPIRY);
+    for (HoldTerms hold : endingAtHome) {
       if (hasRoomForClaims() && beginEnd(hold)) {
         claimEnd(ledger.accounts().get(hold.position(), hold.rank()), hold.position());
       }
     }
-    inTurn.clear();
+    endingAtHome.clear();
   }
 
-  /** Those that wait for their turn must leave room for other workspaces' holds. */
+  /** Those that wait for earlier ends must leave room for other workspaces' holds. */
   private boolean hasRoomForClaims() {
     return claimedEnds < Math.max(1, node.expiringAtOnce() / 2);
   }

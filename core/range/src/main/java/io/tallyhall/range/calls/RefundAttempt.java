@@ -124,11 +124,11 @@ final class RefundAttempt extends KeyAttempt {
     Cost asked =
         request.amounts().isEmpty() ? billed : limitSet().costOf(request.amounts().withoutZeros());
     if (billed == null || billed.isZero()) {
-      refuseInTurn(Replies.nothingToRefund(original));
+      refuseInLogOrder(Replies.nothingToRefund(original));
     } else if (mayHaveLostRecordsSince(storedMs) || mayStandForALostRecord()) {
-      refuseInTurn(MAY_BE_LOST);
+      refuseInLogOrder(MAY_BE_LOST);
     } else if (asked == null || !billed.covers(asked)) {
-      refuseInTurn(
+      refuseInLogOrder(
           new Answer.Refused(
               Status.INVALID,
               "amounts exceeds what this key has billed, " + limitSet().amountsOf(billed)));
@@ -152,7 +152,7 @@ final class RefundAttempt extends KeyAttempt {
     if (bills == null) {
       unavailable();
     } else if (bills.mayHaveMetForgottenLimits(account)) {
-      refuseInTurn(LIMITS_FORGOTTEN);
+      refuseInLogOrder(LIMITS_FORGOTTEN);
     } else if (!term.time().isKnown()) {
       refuse(RangeRefusals.NO_TIME);
     } else if (!term.hasRoomFor(attempt.position())) {
@@ -182,7 +182,7 @@ final class RefundAttempt extends KeyAttempt {
 
   private void refund(Account account, Cost cost, List<Claim.Bill> bills, boolean whole) {
     if (bills.size() > RefundedBills.MOST_BILLS) {
-      refuseInTurn(TOO_MANY_REPORTS);
+      refuseInLogOrder(TOO_MANY_REPORTS);
       return;
     }
     List<Integer> limits = bills.stream().flatMap(it -> it.limits().stream()).distinct().toList();
@@ -223,7 +223,7 @@ final class RefundAttempt extends KeyAttempt {
     }
   }
 
-  private void refuseInTurn(Answer answer) {
+  private void refuseInLogOrder(Answer answer) {
     refusal = answer;
     propose(null);
   }

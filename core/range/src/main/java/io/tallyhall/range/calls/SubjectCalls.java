@@ -120,7 +120,7 @@ public final class SubjectCalls {
       homeCalls.check(attempt, request);
       return;
     }
-    inTurn(
+    readInLogOrder(
         attempt,
         () -> {
           Account account = ledger.accounts().find(attempt.position(), request.workspace());
@@ -146,7 +146,7 @@ public final class SubjectCalls {
   }
 
   public void read(RangeAttempt attempt, Request.SubjectRead request) {
-    inTurn(
+    readInLogOrder(
         attempt,
         () -> {
           Account account = ledger.accounts().find(attempt.position(), request.workspace());
@@ -160,7 +160,7 @@ public final class SubjectCalls {
         });
   }
 
-  private void inTurn(RangeAttempt attempt, Supplier<@Nullable Answer> read) {
+  private void readInLogOrder(RangeAttempt attempt, Supplier<@Nullable Answer> read) {
     if (escrow.hasInheritedClaims()) {
       term.refusals().busy(attempt, RangeRefusals.INHERITED_CLAIMS);
     } else {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A workspace's limits, and what PUTs, plans, anchors and deletions do to them. */
 final class Limits {
-  final Map<String, Purse> purses = new TreeMap<>();
+  final Map<String, PlainWallet> wallets = new TreeMap<>();
   private final Map<String, Subject> subjects = new TreeMap<>();
 
   /** In the order in which they were last put. */
@@ -33,8 +33,8 @@ final class Limits {
     return latest(limit -> limit.isLive && limit.terms.name().equals(name));
   }
 
-  Purse purse(String name) {
-    return purses.computeIfAbsent(name, _ -> new Purse());
+  PlainWallet wallet(String name) {
+    return wallets.computeIfAbsent(name, _ -> new PlainWallet());
   }
 
   /** Where new work counts. */
@@ -44,7 +44,7 @@ final class Limits {
             limit ->
                 limit.terms.perSubject()
                     ? requireNonNull(subjects.get(subject)).tally(limit, nowMs)
-                    : purse(limit.terms.name()).openSpan())
+                    : wallet(limit.terms.name()).openSpan())
         .toList();
   }
 
@@ -74,7 +74,7 @@ final class Limits {
     }
     isDeleted = true;
     live().forEach(limit -> delete(limit.terms.name()));
-    purses.values().forEach(Purse::takeBackAllCredit);
+    wallets.values().forEach(PlainWallet::takeBackAllCredit);
     plan = List.of();
     return "ok";
   }
@@ -110,7 +110,7 @@ final class Limits {
 
   Figures read(long nowMs) {
     Figures figures = new Figures();
-    purses.forEach((name, purse) -> purse.read(name, figures));
+    wallets.forEach((name, wallet) -> wallet.read(name, figures));
     for (Limit limit : live()) {
       if (limit.terms.perSubject()) {
         subjects.forEach((name, subject) -> subject.read(name, limit, nowMs, figures));
@@ -146,7 +146,7 @@ final class Limits {
     if (terms.perSubject()) {
       subjects.values().forEach(subject -> subject.enter(limit, predecessor, nowMs));
     } else {
-      purse(terms.name()).enter(limit, predecessor, nowMs);
+      wallet(terms.name()).enter(limit, predecessor, nowMs);
     }
   }
 

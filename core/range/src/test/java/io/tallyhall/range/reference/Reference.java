@@ -21,7 +21,7 @@ public final class Reference {
       case Step.Release it -> job(it.key()).release();
       case Step.Refund it -> job(it.key()).refund(it.amount(), nowMs);
       case Step.Grant it -> grant(it);
-      case Step.TakeBack it -> limits.purse(it.name()).takeBack(it.key());
+      case Step.TakeBack it -> limits.wallet(it.name()).takeBack(it.key());
       case Step.Put it -> limits.put(it.terms(), it.replace(), nowMs);
       case Step.Delete it -> limits.delete(it.name());
       case Step.Resize it -> limits.override(it, nowMs);
@@ -44,7 +44,7 @@ public final class Reference {
     if (limits.named(grant.name()) == null) {
       return "not_found";
     }
-    limits.purse(grant.name()).grant(grant.key(), grant.amount(), grant.expiresAtMs());
+    limits.wallet(grant.name()).grant(grant.key(), grant.amount(), grant.expiresAtMs());
     return "granted";
   }
 
@@ -74,9 +74,9 @@ public final class Reference {
       long tickMs = Math.min(untilMs, (nowMs / Step.TICK_MS + 1) * Step.TICK_MS);
       nowMs = jobs.values().stream().mapToLong(Job::expiresAtMs).reduce(tickMs, Math::min);
       jobs.values().stream().filter(job -> job.expiresAtMs() == nowMs).forEach(Job::expire);
-      for (Purse purse : limits.purses.values()) {
-        purse.expireCredit(nowMs);
-        purse.endPeriods(nowMs);
+      for (PlainWallet wallet : limits.wallets.values()) {
+        wallet.expireCredit(nowMs);
+        wallet.endPeriods(nowMs);
       }
       limits.live().forEach(limit -> limit.lastLiveAtMs = nowMs);
       if (pending != null && Long.valueOf(nowMs).equals(pending.fromMs())) {

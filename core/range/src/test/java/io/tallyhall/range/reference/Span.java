@@ -9,21 +9,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The keys that came between two changes of a purse, and what each source pays for them. */
+/** The keys that came between two changes of a wallet, and what each source pays for them. */
 final class Span implements Tally {
   final Period period;
   final int number;
   final Map<Job, Long> holds = new HashMap<>();
   final Map<Source, Long> parts = new LinkedHashMap<>();
-  private final Purse purse;
+  private final PlainWallet wallet;
 
   /** Less what was refunded within the period. */
   private long work;
 
   private final Set<Source> drewOn = new HashSet<>();
 
-  Span(Purse purse, Period period, int number) {
-    this.purse = purse;
+  Span(PlainWallet wallet, Period period, int number) {
+    this.wallet = wallet;
     this.period = period;
     this.number = number;
   }
@@ -44,7 +44,7 @@ final class Span implements Tally {
     if (!isOpen()) {
       draw(more);
     }
-    purse.balance();
+    wallet.balance();
   }
 
   @Override
@@ -54,12 +54,12 @@ final class Span implements Tally {
     work += amount;
     period.billed += amount;
     period.passOn(shed(limit().terms.soft() ? -debt() : unused), this);
-    purse.balance();
+    wallet.balance();
   }
 
   @Override
   public void refund(long amount, long nowMs) {
-    purse.periodOf(period.limit, nowMs).refunded += amount;
+    wallet.periodOf(period.limit, nowMs).refunded += amount;
     if (period.hasEnded) {
       return;
     }
@@ -68,7 +68,7 @@ final class Span implements Tally {
     Map<Source, Long> freed = lastParts(amount - overage(), order);
     for (Source source : freed.keySet()) {
       if (!isOpen() && source.kind != Source.Kind.SIZE && !source.isTakenBack) {
-        purse.keepFree(source.isExpired ? period.refundedRoom : source);
+        wallet.keepFree(source.isExpired ? period.refundedRoom : source);
       }
     }
     work -= amount;
@@ -77,7 +77,7 @@ final class Span implements Tally {
           giveBack(source, part);
           period.giveBack(period.refundedRoom, source.isExpired && !source.isTakenBack ? part : 0);
         });
-    purse.balance();
+    wallet.balance();
   }
 
   boolean isOpen() {

@@ -11,7 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The grants and periods of all the whole workspace's limits that have had one name. */
-final class Purse {
+final class PlainWallet {
   private final List<Source> credits = new ArrayList<>();
   private final Map<String, Source> grants = new HashMap<>();
 

@@ -14,14 +14,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A wallet's state, and what follows from it once the open span is dealt. */
-final class Books {
+final class WalletState {
   static final String ROLLOVER_KEY = "rollover";
 
   /** In the order of paying. */
   final List<Source> sources = new ArrayList<>();
 
   /** In the order in which they were last current. */
-  final List<Tab> tabs = new ArrayList<>();
+  final List<PeriodSpending> periods = new ArrayList<>();
 
   long lastSerial;
   long spanNumber;
@@ -35,12 +35,13 @@ final class Books {
     return source;
   }
 
-  /** It has a family of its own, and is not yet among the tabs. */
-  Tab newTab(Terms terms, long firstSpan, @Nullable Source sharedSize) {
+  /** It has a family of its own, and is not yet among the periods. */
+  PeriodSpending newPeriod(Terms terms, long firstSpan, @Nullable Source sharedSize) {
     Source size = sharedSize == null ? add(Source.Kind.SIZE, "", Answer.NEVER) : sharedSize;
-    Tab tab = new Tab(terms.key(), terms.period().startMs(), terms.soft(), firstSpan, size);
-    tab.family = ++lastSerial;
-    return tab;
+    PeriodSpending period =
+        new PeriodSpending(terms.key(), terms.period().startMs(), terms.soft(), firstSpan, size);
+    period.family = ++lastSerial;
+    return period;
   }
 
   /** The balance that sizes roll over into, which is added if there is none. */
@@ -58,7 +59,7 @@ final class Books {
 
   /** What the current period's work has taken off that balance. */
   long rolloverUsedByCurrent() {
-    Tab current = current();
+    PeriodSpending current = current();
     if (current == null) {
       return 0;
     }
@@ -67,12 +68,12 @@ final class Books {
         + current.sum(span -> span.parts.of(balance) - pledges(span).of(balance));
   }
 
-  /** The source of the room that refunds of expired credit give that tab. */
-  Source refundedRoom(Tab tab) {
+  /** The source of the room that refunds of expired credit give that period. */
+  Source refundedRoom(PeriodSpending period) {
     Source room =
-        findSource(it -> it.kind == Source.Kind.REFUNDED && tab.maySpend(it))
+        findSource(it -> it.kind == Source.Kind.REFUNDED && period.maySpend(it))
             .orElseGet(() -> add(Source.Kind.REFUNDED, "", Answer.NEVER));
-    room.family = tab.family;
+    room.family = period.family;
     return room;
   }
 
@@ -86,21 +87,21 @@ final class Books {
   }
 
   /** The current one is found at once. */
-  Optional<Tab> findTab(@Nullable CounterKey key) {
-    for (Tab tab : tabs.reversed()) {
-      if (tab.key.equals(key)) {
-        return Optional.of(tab);
+  Optional<PeriodSpending> findPeriod(@Nullable CounterKey key) {
+    for (PeriodSpending period : periods.reversed()) {
+      if (period.key.equals(key)) {
+        return Optional.of(period);
       }
     }
     return Optional.empty();
   }
 
-  @Nullable Tab current() {
-    return tabs.isEmpty() || !tabs.getLast().isCurrent() ? null : tabs.getLast();
+  @Nullable PeriodSpending current() {
+    return periods.isEmpty() || !periods.getLast().isCurrent() ? null : periods.getLast();
   }
 
   boolean isOpen(Span span) {
-    return span.tab.isCurrent() && span.equals(span.tab.spans.getLast());
+    return span.period.isCurrent() && span.equals(span.period.spans.getLast());
   }
 
   /** What the open span would take of each source if it closed now. */
@@ -134,41 +135,41 @@ final class Books {
     return wanted.available() - deal().partOf(wanted);
   }
 
-  /** Up to that much of what is spare and the tab may take. */
-  Parts room(Tab tab, long most) {
+  /** Up to that much of what is spare and the period may take. */
+  Parts room(PeriodSpending period, long most) {
     Parts room = new Parts();
-    walkRoom(tab, payersOf(tab), most, _ -> true, room::add);
+    walkRoom(period, payersOf(period), most, _ -> true, room::add);
     return room;
   }
 
-  /** How much the tab may take of those sources. */
-  long roomIn(Tab tab, Predicate<Source> wanted) {
-    return walkRoom(tab, payersOf(tab), Long.MAX_VALUE, wanted, (_, _) -> {});
+  /** How much the period may take of those sources. */
+  long roomIn(PeriodSpending period, Predicate<Source> wanted) {
+    return walkRoom(period, payersOf(period), Long.MAX_VALUE, wanted, (_, _) -> {});
   }
 
-  /** The same of its size alone, for a tab that is not current. */
-  long roomInSize(Tab tab) {
-    var payers = tab.reach.sources().headSet(tab.size, true);
-    return walkRoom(tab, payers, Long.MAX_VALUE, tab.size::equals, (_, _) -> {});
+  /** The same of its size alone, for a period that is not current. */
+  long roomInSize(PeriodSpending period) {
+    var payers = period.reach.sources().headSet(period.size, true);
+    return walkRoom(period, payers, Long.MAX_VALUE, period.size::equals, (_, _) -> {});
   }
 
-  private Iterable<Source> payersOf(Tab tab) {
-    return tab.isCurrent() ? sources : tab.reach.sources();
+  private Iterable<Source> payersOf(PeriodSpending period) {
+    return period.isCurrent() ? sources : period.reach.sources();
   }
 
   private long walkRoom(
-      Tab tab,
+      PeriodSpending period,
       Iterable<Source> payers,
       long most,
       Predicate<Source> wanted,
       ObjLongConsumer<Source> action) {
     OpenSpanDeal open = deal();
-    long rest = Math.min(most, tab.headroom());
+    long rest = Math.min(most, period.headroom());
     long sum = 0;
     for (Iterator<Source> each = payers.iterator(); rest > 0 && each.hasNext(); ) {
       Source source = each.next();
       long spare = source.available() == 0 ? 0 : source.available() - open.partOf(source);
-      long part = spare <= 0 ? 0 : Math.clamp(tab.mostOf(source), 0, Math.min(spare, rest));
+      long part = spare <= 0 ? 0 : Math.clamp(period.mostOf(source), 0, Math.min(spare, rest));
       rest -= part;
       if (part > 0 && wanted.test(source)) {
         action.accept(source, part);
@@ -195,11 +196,11 @@ final class Books {
   }
 
   Stream<Span> holdingSpans() {
-    return tabs.stream().flatMap(tab -> tab.totals.holding.stream());
+    return periods.stream().flatMap(period -> period.totals.holding.stream());
   }
 
   Stream<Span> spans() {
-    return tabs.stream().flatMap(tab -> tab.spans.stream());
+    return periods.stream().flatMap(period -> period.spans.stream());
   }
 
   /** Gives each span what it lacks, in their order, for as long as the room lasts. */
@@ -221,10 +222,10 @@ final class Books {
     }
   }
 
-  /** Closes the open span, if there is one, and opens another in the same tab. */
+  /** Closes the open span, if there is one, and opens another in the same period. */
   void closeSpan(long nextSpan) {
-    Tab current = current();
-    // What it leaves is forgotten at once, and only a soft tab draws on it first.
+    PeriodSpending current = current();
+    // What it leaves is forgotten at once, and only a soft period draws on it first.
     leaveCurrent(nextSpan, current != null && current.soft);
     if (current != null) {
       makeCurrent(current);
@@ -244,47 +245,47 @@ final class Books {
     pinnedParts = null;
   }
 
-  /** Closes the open span, if there is one, and notes what its tab leaves. */
+  /** Closes the open span, if there is one, and notes what its period leaves. */
   void leaveCurrent(long nextSpan) {
     leaveCurrent(nextSpan, true);
   }
 
   private void leaveCurrent(long nextSpan, boolean notesItsReach) {
     takeNumber(nextSpan);
-    Tab tab = current();
-    if (tab != null) {
-      Span open = tab.spans.getLast();
+    PeriodSpending period = current();
+    if (period != null) {
+      Span open = period.spans.getLast();
       Parts dealt = openParts();
       unpinOpenSpan();
       if (notesItsReach) {
-        addLeft(tab::maySpend, tab.reach);
+        addLeft(period::maySpend, period.reach);
       }
-      tab.stage = Tab.Stage.REPLACED;
+      period.stage = PeriodSpending.Stage.REPLACED;
       open.addPaid(-open.paid());
       dealt.forEach(open::draw);
-      if (tab.soft) {
+      if (period.soft) {
         // Its holds needed no room until now, when a source may end or move on.
-        pay(tab.spans, Span::unpaid, room(tab, Long.MAX_VALUE));
+        pay(period.spans, Span::unpaid, room(period, Long.MAX_VALUE));
       }
     }
   }
 
-  /** No tab may be current. */
-  void makeCurrent(Tab tab) {
-    tabs.remove(tab);
-    tabs.add(tab);
-    tab.stage = Tab.Stage.CURRENT;
-    tab.reach.sources().clear();
-    tab.readsItsReach = false;
-    tab.awaitedHolds = 0;
-    tab.spans.add(new Span(tab, spanNumber));
+  /** No period may be current. */
+  void makeCurrent(PeriodSpending period) {
+    periods.remove(period);
+    periods.add(period);
+    period.stage = PeriodSpending.Stage.CURRENT;
+    period.reach.sources().clear();
+    period.readsItsReach = false;
+    period.awaitedHolds = 0;
+    period.spans.add(new Span(period, spanNumber));
   }
 
   boolean isInUse(long number) {
-    for (Tab tab : tabs) {
-      if (!tab.spans.isEmpty()
-          && tab.spans.getLast().number >= number
-          && tab.spansOf(number).stream().anyMatch(it -> it.number == number && !it.isEmpty())) {
+    for (PeriodSpending period : periods) {
+      if (!period.spans.isEmpty()
+          && period.spans.getLast().number >= number
+          && period.spansOf(number).stream().anyMatch(it -> it.number == number && !it.isEmpty())) {
         return true;
       }
     }

@@ -6,9 +6,9 @@ import io.tallyhall.ledger.wallet.Wallet;
 import java.util.function.Supplier;
 
 /** One of home's wallets, and how far it has come in time. */
-final class Purse {
+final class WalletSchedule {
   /** The order is part of the disk format. */
-  enum State {
+  enum Phase {
     /** Its limit has only a size, so the budgets count alone. It keeps old grants' keys. */
     RESTING,
     /** It opens once the holders have told their usage. */
@@ -22,7 +22,7 @@ final class Purse {
   final int limit;
 
   final Wallet wallet;
-  State state = State.RESTING;
+  Phase phase = Phase.RESTING;
 
   /** No key that the wallet has counted, or that home has granted for it, is later. */
   long latestKeyMs;
@@ -33,13 +33,13 @@ final class Purse {
   /** Only after a period's end, or it could rest again before the change that woke it is resent. */
   boolean mayRest;
 
-  Purse(int limit, Wallet wallet) {
+  WalletSchedule(int limit, Wallet wallet) {
     this.limit = limit;
     this.wallet = wallet;
   }
 
   boolean isOpen() {
-    return state == State.OPEN;
+    return phase == Phase.OPEN;
   }
 
   void noteKeyAt(long timeMs) {
@@ -51,7 +51,7 @@ final class Purse {
     return Math.max(Math.max(reachedMs, latestKeyMs + 1), wallet.leastNextSpan());
   }
 
-  Purse copy() {
+  WalletSchedule copy() {
     ByteWriter out = new ByteWriter();
     write(() -> out);
     ByteReader in = new ByteReader(out.toArray());
@@ -62,25 +62,25 @@ final class Purse {
     pieces
         .get()
         .varint(limit)
-        .u8(state.ordinal())
+        .u8(phase.ordinal())
         .varint(latestKeyMs)
         .varint(reachedMs)
         .bool(mayRest);
     wallet.write(pieces);
   }
 
-  static Purse read(Supplier<ByteReader> pieces, int limits) {
+  static WalletSchedule read(Supplier<ByteReader> pieces, int limits) {
     ByteReader in = pieces.get();
     int limit = in.upTo(limits - 1);
-    State state = in.oneOf(State.values());
+    Phase phase = in.oneOf(Phase.values());
     long latestKeyMs = in.varint();
     long reachedMs = in.varint();
     boolean mayRest = in.bool();
-    Purse purse = new Purse(limit, Wallet.read(pieces));
-    purse.state = state;
-    purse.latestKeyMs = latestKeyMs;
-    purse.reachedMs = reachedMs;
-    purse.mayRest = mayRest;
-    return purse;
+    WalletSchedule schedule = new WalletSchedule(limit, Wallet.read(pieces));
+    schedule.phase = phase;
+    schedule.latestKeyMs = latestKeyMs;
+    schedule.reachedMs = reachedMs;
+    schedule.mayRest = mayRest;
+    return schedule;
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** What one period of one limit has spent. It is one row of an invoice. */
-final class Tab {
+final class PeriodSpending {
   /** The order is part of the encoding. */
   enum Stage {
     /** Its last span is the open one. */
@@ -42,7 +42,7 @@ final class Tab {
   /** What cluster format 6 took off the shared size for its soft holds that had no room. */
   long takenForHolds;
 
-  /** Tabs of one family have the same plain grants. */
+  /** Periods of one family have the same plain grants. */
   long family;
 
   long rollover;
@@ -56,7 +56,7 @@ final class Tab {
   /** Those holds are the ones with a span number below this. */
   long awaitedBelow;
 
-  Tab(CounterKey key, long startMs, boolean soft, long firstSpan, Source size) {
+  PeriodSpending(CounterKey key, long startMs, boolean soft, long firstSpan, Source size) {
     this.key = key;
     this.startMs = startMs;
     this.soft = soft;

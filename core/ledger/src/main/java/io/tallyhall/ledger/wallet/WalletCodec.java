@@ -10,31 +10,31 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** A wallet as bytes. Tabs and spans name their sources by serial number. */
-final class BooksCodec {
+/** A wallet as bytes. Periods and spans name their sources by serial number. */
+final class WalletCodec {
   private final Supplier<ByteReader> pieces;
   private final Map<Long, Source> bySerial = new HashMap<>();
 
-  BooksCodec(Supplier<ByteReader> pieces) {
+  WalletCodec(Supplier<ByteReader> pieces) {
     this.pieces = pieces;
   }
 
-  static void write(Books books, Supplier<ByteWriter> pieces) {
-    pieces.get().varint(books.lastSerial).varint(books.spanNumber).varint(books.sources.size());
-    books.sources.forEach(source -> writeSource(source, pieces.get()));
-    pieces.get().varint(books.tabs.size());
-    books.tabs.forEach(tab -> writeTab(tab, pieces));
+  static void write(WalletState state, Supplier<ByteWriter> pieces) {
+    pieces.get().varint(state.lastSerial).varint(state.spanNumber).varint(state.sources.size());
+    state.sources.forEach(source -> writeSource(source, pieces.get()));
+    pieces.get().varint(state.periods.size());
+    state.periods.forEach(period -> writePeriod(period, pieces));
   }
 
-  Books read() {
+  WalletState read() {
     ByteReader in = pieces.get();
-    Books books = new Books();
-    books.lastSerial = in.varint();
-    books.spanNumber = in.varint();
-    readEach(in, piece -> books.sources.add(readSource(piece)));
-    books.sources.sort(null);
-    readEach(pieces.get(), piece -> books.tabs.add(readTab(piece)));
-    return books;
+    WalletState state = new WalletState();
+    state.lastSerial = in.varint();
+    state.spanNumber = in.varint();
+    readEach(in, piece -> state.sources.add(readSource(piece)));
+    state.sources.sort(null);
+    readEach(pieces.get(), piece -> state.periods.add(readPeriod(piece)));
+    return state;
   }
 
   private void readEach(ByteReader count, Consumer<ByteReader> readOne) {
@@ -77,30 +77,40 @@ final class BooksCodec {
     return source;
   }
 
-  private static void writeTab(Tab tab, Supplier<ByteWriter> pieces) {
+  private static void writePeriod(PeriodSpending period, Supplier<ByteWriter> pieces) {
     ByteWriter out = pieces.get();
-    out.varint(tab.key.limit()).varint(tab.key.periodEndMs()).varint(tab.startMs).bool(tab.soft);
-    out.varint(tab.firstSpan).varint(tab.size.serial).u8(tab.stage.ordinal()).varint(tab.family);
-    out.varint(tab.rollover).varint(tab.refunded).varint(tab.awaitedHolds).varint(tab.awaitedBelow);
-    writeParts(tab.reach, out.bool(tab.readsItsReach).varint(tab.takenForHolds));
-    out.varint(tab.spans.size());
-    tab.spans.forEach(span -> writeSpan(span, pieces.get()));
+    out.varint(period.key.limit())
+        .varint(period.key.periodEndMs())
+        .varint(period.startMs)
+        .bool(period.soft);
+    out.varint(period.firstSpan)
+        .varint(period.size.serial)
+        .u8(period.stage.ordinal())
+        .varint(period.family);
+    out.varint(period.rollover)
+        .varint(period.refunded)
+        .varint(period.awaitedHolds)
+        .varint(period.awaitedBelow);
+    writeParts(period.reach, out.bool(period.readsItsReach).varint(period.takenForHolds));
+    out.varint(period.spans.size());
+    period.spans.forEach(span -> writeSpan(span, pieces.get()));
   }
 
-  private Tab readTab(ByteReader in) {
+  private PeriodSpending readPeriod(ByteReader in) {
     var key = new CounterKey(in.upTo(LimitSet.MAX_LIMITS_EVER), in.varint());
-    Tab tab = new Tab(key, in.varint(), in.bool(), in.varint(), namedSource(in));
-    tab.stage = in.oneOf(Tab.Stage.values());
-    tab.family = in.varint();
-    tab.rollover = in.varint();
-    tab.refunded = in.varint();
-    tab.awaitedHolds = in.varint();
-    tab.awaitedBelow = in.varint();
-    tab.readsItsReach = in.bool();
-    tab.takenForHolds = in.varint();
-    readInto(tab.reach, in);
-    readEach(in, piece -> tab.spans.add(readSpan(tab, piece)));
-    return tab;
+    PeriodSpending period =
+        new PeriodSpending(key, in.varint(), in.bool(), in.varint(), namedSource(in));
+    period.stage = in.oneOf(PeriodSpending.Stage.values());
+    period.family = in.varint();
+    period.rollover = in.varint();
+    period.refunded = in.varint();
+    period.awaitedHolds = in.varint();
+    period.awaitedBelow = in.varint();
+    period.readsItsReach = in.bool();
+    period.takenForHolds = in.varint();
+    readInto(period.reach, in);
+    readEach(in, piece -> period.spans.add(readSpan(period, piece)));
+    return period;
   }
 
   private static void writeSpan(Span span, ByteWriter out) {
@@ -108,8 +118,8 @@ final class BooksCodec {
     writeParts(span.parts, out.varint(span.paid()));
   }
 
-  private Span readSpan(Tab tab, ByteReader in) {
-    Span span = new Span(tab, in.varint());
+  private Span readSpan(PeriodSpending period, ByteReader in) {
+    Span span = new Span(period, in.varint());
     span.add(Usage.read(in));
     span.addPaid(in.varint());
     readInto(span.parts, in);

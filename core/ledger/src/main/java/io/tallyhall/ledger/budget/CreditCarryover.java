@@ -8,7 +8,7 @@ import java.util.Map;
  * The pools of an old period and the current one, once the old one has handed on what it does not
  * need.
  */
-public record Handover(Pool from, Pool to) {
+public record CreditCarryover(Pool from, Pool to) {
   /**
    * Under this key, which no grant has, a period notes how much of what it lent was its own size.
    */
@@ -20,7 +20,7 @@ public record Handover(Pool from, Pool to) {
    * @param forGood whether no hold or refund could still give some back
    * @param round see {@link Credits#handedOnInRound}
    */
-  public static Handover of(
+  public static CreditCarryover of(
       Spending old, long idlePeriods, Pool current, boolean forGood, long round, long nowMs) {
     Pool pool = old.pool();
     Rollover rule = pool.credits().rollover();
@@ -58,14 +58,14 @@ public record Handover(Pool from, Pool to) {
     kept =
         kept.with(kept.booked(), forGood ? KeyedAmounts.NONE : lent).movedAt(forGood ? 0 : nowMs);
     Adjustments less = pool.adjustments().takingOver(pool.adjustments().takenOver() + rolled);
-    return new Handover(pool.with(less).with(kept), current.with(arrived.movedAt(0)));
+    return new CreditCarryover(pool.with(less).with(kept), current.with(arrived.movedAt(0)));
   }
 
   /**
    * The way back: up to {@code wanted} of what the old period lent, as far as it is still unspent.
    * Its own size comes first, as if it had never moved.
    */
-  static Handover back(Pool old, Spending current, long wanted, long nowMs) {
+  static CreditCarryover back(Pool old, Spending current, long wanted, long nowMs) {
     Map<String, Long> lent = old.credits().lent().toMap();
     List<Credit> unspent =
         current.pool().credits().leftAfter(current.beyond()).stream()
@@ -87,10 +87,10 @@ public record Handover(Pool from, Pool to) {
       }
     }
     if (returning.isEmpty()) {
-      return new Handover(old, current.pool());
+      return new CreditCarryover(old, current.pool());
     }
     Credits back = old.credits().plus(returning).movedAt(nowMs);
-    return new Handover(
+    return new CreditCarryover(
         old.with(
             back.with(
                 back.booked(),
