@@ -2,7 +2,7 @@
 
 Bugs that could lose data, give a wrong answer or stop a range, in code that had been written. The
 fixes are in the journal page of each part. "Reading" means a model reading the code against the
-contract. Bugs in the tests themselves are in [simulation.md](simulation.md).
+contract. Bugs in the tests themselves are in [simulation.md](simulation.md). [The causes of the bugs](causes.md) groups the reports in `bugs/`.
 
 ## Wrong answers and lost data
 
