@@ -196,7 +196,7 @@ public final class SoleLedger {
       return;
     }
     Limit old = predecessor == null ? null : before.find(terms.name(), predecessor);
-    prepare(terms.name(), wallets -> wallets.prepare(terms, old));
+    prepare(terms.name(), wallets -> wallets.prepare(terms, old).isReady());
     edit(editor -> editor.put(terms, calendar.periodOf(known.id(), ledger.state().timeMs()), old));
   }
 
@@ -223,7 +223,7 @@ public final class SoleLedger {
 
   public void delete(String name) {
     if (account().limitSet().live(name) != null) {
-      prepare(name, wallets -> wallets.prepare(name));
+      prepare(name, wallets -> wallets.prepare(name).isReady());
       edit(editor -> editor.delete(name));
     }
   }
@@ -234,7 +234,7 @@ public final class SoleLedger {
     account().limitSet().remembered().stream()
         .map(Limit::name)
         .distinct()
-        .forEach(name -> prepare(name, it -> it.prepare(name)));
+        .forEach(name -> prepare(name, it -> it.prepare(name).isReady()));
     edit(
         editor -> {
           editor.account().caps().endCredit(ledger.state().timeMs());
@@ -269,7 +269,7 @@ public final class SoleLedger {
 
   public Answer grant(Request.Grant grant) {
     Limit live = account().limitSet().live(grant.name());
-    prepare(grant.name(), wallets -> live == null || wallets.prepareGrant(live));
+    prepare(grant.name(), wallets -> live == null || wallets.prepareGrant(live).isReady());
     if (account().wallets().having(grant.name(), grant.key()).isPresent()) {
       // The old cluster had forgotten that key.
       ledger.apply(new WalletCommand.Fold(home, workspace, 0));

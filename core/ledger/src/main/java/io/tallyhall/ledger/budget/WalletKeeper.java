@@ -329,7 +329,7 @@ public final class WalletKeeper {
       tally.counted = Usage.NONE;
     }
     wallet.rest();
-    schedule.phase = WalletSchedule.Phase.RESTING;
+    schedule.rest();
     forgetCounts();
   }
 
@@ -362,7 +362,7 @@ public final class WalletKeeper {
 
   /** A cap that has risen needs a new version too, which ends every {@link Proof}. */
   void announce(boolean capRose) {
-    WalletMark mark = schedule.phase == WalletSchedule.Phase.RESTING ? null : mark();
+    WalletMark mark = schedule.isResting() ? null : mark();
     if (capRose || !Objects.equals(mark, home.limitSet().markNamedBy(schedule.limit))) {
       home.adopt(home.limitSet().withMark(schedule.limit, mark));
     }

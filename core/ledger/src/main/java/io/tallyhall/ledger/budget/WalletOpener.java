@@ -20,8 +20,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Opens home's wallets, and gets them ready for a change. Where it returns false it has asked for
- * what is lacking, and the command must be logged again.
+ * Opens home's wallets, and gets them ready for a change. It asks the holders for any count that is
+ * lacking. {@link WalletSchedule} lists the phases that a wallet goes through.
  *
  * @param home ready to be changed
  * @param nowMs the instant as of which the command applies
@@ -54,13 +54,13 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
                 home.credits().all().stream().map(CreditPools.Place::limit),
                 home.takeovers().awaitingAWallet().stream(),
                 home.schedules.stream()
-                    .filter(schedule -> schedule.phase == WalletSchedule.Phase.COUNTING)
+                    .filter(WalletSchedule::isCounting)
                     .map(schedule -> home.limitSet().limit(schedule.limit)))
             .flatMap(Function.identity())
             .toList();
     boolean opened = false;
     for (Limit limit : limits) {
-      opened |= open(limit);
+      opened |= open(limit).isReady();
     }
     return opened;
   }
@@ -71,17 +71,17 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
    * @param needing those of its limits whose wallet must be open for the change
    * @param holdsEndedThroughMs events up to then may apply first
    */
-  public boolean prepare(
+  public Readiness prepare(
       String name, Predicate<Limit> needing, long holdsEndedThroughMs, Allowance allowance) {
     List<Limit> withGrants =
         home.credits().withGrants(name).stream().map(CreditPools.Place::limit).toList();
-    boolean isReady = true;
+    Readiness readiness = Readiness.READY;
     for (Limit limit : home.limitSet().namesakes(name)) {
       if (limit.spec().takesGrants()
           && (needing.test(limit)
               || withGrants.contains(limit)
               || home.limitSet().walletOf(limit.id()) != null)) {
-        isReady &= open(limit);
+        readiness = readiness.and(open(limit));
       }
     }
     for (WalletSchedule schedule : home.wallets().schedulesOf(name)) {
@@ -91,29 +91,29 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
             && !schedule.isOpen()) {
           return prepare(name, needing, holdsEndedThroughMs, allowance);
         }
-        isReady &= prepare(keeper);
+        readiness = readiness.and(prepare(keeper));
       }
     }
-    return isReady;
+    return readiness;
   }
 
   /** Periods that are funded ahead are counted too, so that no holder spends them by old terms. */
-  private boolean prepare(WalletKeeper keeper) {
+  private Readiness prepare(WalletKeeper keeper) {
     WalletSchedule schedule = keeper.schedule;
-    if (requireNonNull(home.limitSet().walletOf(schedule.limit)).dueAtMs() <= nowMs
-        || !knowsOrAsks(keeper, keeper.places(nowMs, _ -> true))) {
-      return false;
+    if (requireNonNull(home.limitSet().walletOf(schedule.limit)).dueAtMs() <= nowMs) {
+      return Readiness.AWAITS_AN_EVENT;
+    } else if (!knowsOrAsks(keeper, keeper.places(nowMs, _ -> true))) {
+      return Readiness.AWAITS_A_COUNT;
     }
     schedule.reachedMs = Math.max(schedule.reachedMs, nowMs);
     schedule.mayRest = false;
-    return true;
+    return Readiness.READY;
   }
 
   /** For a limit that has just been put, if no other has had its name and meter. */
   public WalletKeeper first(Limit limit) {
     WalletSchedule schedule = scheduleOf(limit);
-    schedule.phase = WalletSchedule.Phase.OPEN;
-    schedule.reachedMs = nowMs;
+    schedule.open(nowMs);
     return new WalletKeeper(home, schedule, entryMs);
   }
 
@@ -131,36 +131,35 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
     }
   }
 
-  public boolean open(Limit limit) {
+  /** Opens the limit's wallet, or takes it as far towards that as it can. */
+  public Readiness open(Limit limit) {
     if (home.wallets().openFor(limit) != null) {
-      return true;
+      return Readiness.READY;
     }
     OptionalLong instant = instantFor(home, limit.name(), nowMs);
     if (instant.isEmpty()) {
-      return false;
+      return Readiness.AWAITS_AN_EVENT;
     }
     WalletSchedule schedule = scheduleOf(limit);
     long atMs = Math.max(schedule.reachedMs, instant.getAsLong());
     var keeper = new WalletKeeper(home, schedule, entryMs);
-    if (schedule.phase == WalletSchedule.Phase.RESTING) {
-      schedule.phase = WalletSchedule.Phase.COUNTING;
+    if (schedule.isResting()) {
+      schedule.beginCounting();
       keeper.announce(false);
     }
     List<CreditPools.Place> places = placesToConvert(keeper, limit.name(), atMs);
     // Holders may have forgotten the oldest.
     if (!knowsOrAsks(
-            keeper,
-            places.stream()
-                .filter(it -> !Periods.isSettled(it.allotment().period(), atMs))
-                .toList())
-        || places.stream().anyMatch(it -> it.allotment().pool().isBeingCut())) {
-      return false;
+        keeper,
+        places.stream().filter(it -> !Periods.isSettled(it.allotment().period(), atMs)).toList())) {
+      return Readiness.AWAITS_A_COUNT;
+    } else if (places.stream().anyMatch(it -> it.allotment().pool().isBeingCut())) {
+      return Readiness.AWAITS_A_CUT;
     }
-    schedule.reachedMs = atMs;
-    schedule.phase = WalletSchedule.Phase.OPEN;
+    schedule.open(atMs);
     schedule.mayRest = false;
     convert(keeper, places, atMs);
-    return true;
+    return Readiness.READY;
   }
 
   private List<CreditPools.Place> placesToConvert(WalletKeeper keeper, String name, long atMs) {

@@ -5,14 +5,26 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.wallet.Wallet;
 import java.util.function.Supplier;
 
-/** One of home's wallets, and how far it has come in time. */
+/**
+ * One of home's wallets, with its phase and how far it has come in time. It begins as {@code
+ * RESTING}, and only these transitions are legal:
+ *
+ * <pre>
+ * RESTING  to COUNTING  {@link #beginCounting}  A change needs the wallet.
+ * COUNTING to OPEN      {@link #open}           Every holder has told its usage.
+ * RESTING  to OPEN      {@link #open}           Its first limit is put, so there is no usage.
+ * OPEN     to RESTING   {@link #rest}           Nothing but a size is left.
+ * COUNTING to RESTING   {@link #rest}           A restore has dropped the count.
+ * </pre>
+ */
 final class WalletSchedule {
   /** The order is part of the disk format. */
-  enum Phase {
+  private enum Phase {
     /** Its limit has only a size, so the budgets count alone. It keeps old grants' keys. */
     RESTING,
     /** It opens once the holders have told their usage. */
     COUNTING,
+    /** It sets the caps of its limits' budgets. */
     OPEN
   }
 
@@ -22,7 +34,7 @@ final class WalletSchedule {
   final int limit;
 
   final Wallet wallet;
-  Phase phase = Phase.RESTING;
+  private Phase phase = Phase.RESTING;
 
   /** No key that the wallet has counted, or that home has granted for it, is later. */
   long latestKeyMs;
@@ -30,7 +42,10 @@ final class WalletSchedule {
   /** Every event through this instant has applied. */
   long reachedMs;
 
-  /** Only after a period's end, or it could rest again before the change that woke it is resent. */
+  /**
+   * A change clears this, and the end of a period or of all credit sets it. Otherwise the wallet
+   * could rest again before the change that opened it is logged again.
+   */
   boolean mayRest;
 
   WalletSchedule(int limit, Wallet wallet) {
@@ -38,8 +53,39 @@ final class WalletSchedule {
     this.wallet = wallet;
   }
 
+  boolean isResting() {
+    return phase == Phase.RESTING;
+  }
+
+  boolean isCounting() {
+    return phase == Phase.COUNTING;
+  }
+
   boolean isOpen() {
     return phase == Phase.OPEN;
+  }
+
+  void beginCounting() {
+    enter(Phase.COUNTING, isResting());
+  }
+
+  /** Its events begin after that instant. */
+  void open(long atMs) {
+    enter(Phase.OPEN, !isOpen());
+    reachedMs = atMs;
+  }
+
+  /** Does nothing if it rests already. */
+  void rest() {
+    phase = Phase.RESTING;
+  }
+
+  private void enter(Phase next, boolean isLegal) {
+    if (!isLegal) {
+      throw new AssertionError(
+          "the wallet of limit %d cannot go from %s to %s".formatted(limit, phase, next));
+    }
+    phase = next;
   }
 
   void noteKeyAt(long timeMs) {

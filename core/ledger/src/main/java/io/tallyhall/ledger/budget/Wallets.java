@@ -80,8 +80,7 @@ public record Wallets(Account account) {
 
   /** Whether one is waiting to be opened. */
   public boolean areOpening() {
-    return account.schedules.stream()
-        .anyMatch(schedule -> schedule.phase == WalletSchedule.Phase.COUNTING);
+    return account.schedules.stream().anyMatch(WalletSchedule::isCounting);
   }
 
   /** Whether that period's figures can still change through its wallet. */

@@ -37,7 +37,7 @@ public final class WholeAccount {
         restatements.put(schedule, new Restatement(schedule.wallet));
       } else {
         // Whatever was waiting for it opens it again.
-        schedule.phase = WalletSchedule.Phase.RESTING;
+        schedule.rest();
       }
     }
     account.adopt(limits.hasWallets() ? limits.withoutWallets() : limits);

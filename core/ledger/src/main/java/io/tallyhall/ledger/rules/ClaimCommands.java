@@ -110,7 +110,7 @@ record ClaimCommands(
       Verdict ofParty =
           budgetsOf(account, pending).judge(pending.claim(), Verdict.GRANTED, position);
       if (ofParty == null) {
-        return Outcome.Plain.UNSETTLED;
+        return Outcome.Wait.PARTYS_ROOM_IS_UNKNOWN;
       } else if (ledger.usesFormat7()
           && pending.claim().kind() == Claim.Kind.GROWTH
           && ofParty.kind() == Verdict.Kind.DENIED) {

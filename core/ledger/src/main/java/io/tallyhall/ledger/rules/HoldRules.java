@@ -98,7 +98,7 @@ final class HoldRules {
   }
 
   private static boolean mustWait(Outcome outcome) {
-    return outcome == Outcome.Plain.SHORT || outcome == Outcome.Plain.UNSETTLED;
+    return outcome == Outcome.Plain.SHORT || outcome instanceof Outcome.Wait;
   }
 
   private void keepCommit(HoldTerms hold, Cost asked, long timeMs) {
@@ -111,7 +111,7 @@ final class HoldRules {
     Account account = withPeriodsOf(hold);
     Cost work = hold.totalsWith(asked);
     if (expiryOrder(account).mustWait(hold, work)) {
-      return Outcome.Plain.UNSETTLED;
+      return Outcome.Wait.END_IS_NOT_NEXT;
     } else if (ClaimCommands.freesGathered(account, hold, work)
         || expiryOrder(account).needsAClaim(hold)
         || ((account.hasCredit() || account.limitSet().hasWallets())
@@ -145,7 +145,7 @@ final class HoldRules {
     Verdict verdict =
         own.judge(ask, new LoneJudge(ledger).judgeAlone(account, ask, proof), hold.position());
     if (verdict == null) {
-      return Outcome.Plain.UNSETTLED;
+      return Outcome.Wait.PARTYS_ROOM_IS_UNKNOWN;
     } else if (verdict.kind() == Verdict.Kind.AGAIN) {
       return Outcome.Plain.SHORT;
     }
@@ -169,11 +169,12 @@ final class HoldRules {
 
   private Outcome giveBack(HoldTerms hold, HoldState state, long timeMs) {
     Account account = withPeriodsOf(hold);
-    if (expiryOrder(account).mustWait(hold, null)
-        || (ledger.callAllowance().isSpentBy(account)
-            && new WalletCalls(ledger, account)
-                .awaitsTheNextEntry(expiryOrder(account).askToEnd(hold, null)))) {
-      return Outcome.Plain.UNSETTLED;
+    if (expiryOrder(account).mustWait(hold, null)) {
+      return Outcome.Wait.END_IS_NOT_NEXT;
+    } else if (ledger.callAllowance().isSpentBy(account)
+        && new WalletCalls(ledger, account)
+            .awaitsTheNextEntry(expiryOrder(account).askToEnd(hold, null))) {
+      return Outcome.Wait.ALLOWANCE_IS_SPENT;
     } else if (ClaimCommands.freesGathered(account, hold, null)
         || expiryOrder(account).needsAClaim(hold)) {
       return Outcome.Plain.SHORT;
@@ -194,7 +195,7 @@ final class HoldRules {
     }
     Ask ask = hold.askToGrow(size);
     if (expiryOrder(account).waitsForAHold(hold.position(), ask, ledger.timeMs())) {
-      return Outcome.Plain.UNSETTLED;
+      return Outcome.Wait.BEHIND_AN_EXPIRED_HOLD;
     } else if (!prepare(account, ask, proof)) {
       return Outcome.Plain.SHORT;
     }
@@ -202,7 +203,7 @@ final class HoldRules {
     Verdict verdict =
         own.judge(ask, new LoneJudge(ledger).judgeAlone(account, ask, proof), hold.position());
     if (verdict == null) {
-      return Outcome.Plain.UNSETTLED;
+      return Outcome.Wait.PARTYS_ROOM_IS_UNKNOWN;
     } else if (verdict.kind() != Verdict.Kind.GRANTED) {
       return verdict.kind() == Verdict.Kind.AGAIN ? Outcome.Plain.SHORT : Outcome.Plain.NOT_GROWN;
     }

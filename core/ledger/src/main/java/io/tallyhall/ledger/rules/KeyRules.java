@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.rules;
 
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.SoftHolds;
@@ -56,6 +57,7 @@ final class KeyRules {
     };
   }
 
+  /** A shortcut to {@link #admit}, for a workspace whose last charge needed only free budget. */
   private Outcome charge(CommandRow charge, long timeMs) {
     Cost cost = charge.cost();
     if (charge.rank != 0 || cost.size() > 1 || ledger.holds().hasOverdue(charge.position, timeMs)) {
@@ -71,57 +73,100 @@ final class KeyRules {
     return outcome;
   }
 
-  private Outcome admit(CommandRow admit, long timeMs) {
-    Account account = accounts.edit(accounts.get(admit.position, admit.rank));
-    Use use = admit.isReserve() ? Use.HOLD : Use.CHARGE;
-    Cost cost = admit.cost();
+  /** The whole decision on a charge or a reserve. The first reason that applies is the outcome. */
+  private Outcome admit(CommandRow call, long timeMs) {
+    Account account = accounts.edit(accounts.get(call.position, call.rank));
+    Use use = call.isReserve() ? Use.HOLD : Use.CHARGE;
+    Cost cost = call.cost();
     int[] limits = account.limitSet().limitsOn(cost);
     Ask ask = new Ask(use, limits, timeMs, null, cost);
-    if (account.changeDueAtMs() <= timeMs || needsALaterTime(account, admit.position, ask)) {
-      return Outcome.Plain.UNSETTLED;
-    } else if (limits.length == 0) {
+
+    // Whatever was due before the call goes first.
+    if (account.changeDueAtMs() <= timeMs) {
+      return Outcome.Wait.CHANGE_IS_DUE;
+    }
+    Outcome.Wait wait = reasonToWait(account, call.position, ask);
+    if (wait != null) {
+      return wait;
+    }
+
+    // The limits may have changed since the leader checked the call.
+    if (limits.length == 0) {
       return Outcome.Plain.NO_LIMIT;
     } else if (account.limitSet().isSuspended()) {
-      var denied = KeyRecord.Denied.bySuspension(timeMs, admit.isReserve(), cost);
-      return effects.become(admit.position, admit.details, denied, timeMs);
+      var denied = KeyRecord.Denied.bySuspension(timeMs, call.isReserve(), cost);
+      return effects.become(call.position, call.details, denied, timeMs);
+    } else if (use == Use.CHARGE && account.limitSet().needingAHold(cost) != null) {
+      return Outcome.Plain.NEEDS_A_HOLD;
     }
-    if (use == Use.CHARGE && account.limitSet().needingAHold(cost) != null) {
-      return Outcome.Plain.NO_LIMIT;
-    }
-    boolean isFree =
-        !new Format7Overruns(ledger, account, timeMs).concern(limits)
-            && account.hasFree(use, limits, cost, timeMs)
-            && (use == Use.CHARGE
-                || !ledger.usesFormat8()
-                || SoftHolds.areWithinItsShare(account, limits, cost, timeMs));
+
+    // What is free in this range fits, unless a subject or member has a limit too.
+    boolean isFree = isFreeHere(account, use, limits, cost, timeMs);
     if (!isFree || account.limitSet().hasUnpooled()) {
-      Outcome refusal = judge(admit, account, ask, isFree);
-      if (refusal != null) {
-        return refusal;
+      Party party = Details.partyOf(call.details);
+      if (account.limitSet().needingMoreThan(party, cost) != null) {
+        return Outcome.Plain.NEEDS_A_PARTY;
+      } else if (!isFree && !account.hasPeriods(limits, timeMs)) {
+        return Outcome.Plain.NO_PERIOD;
       }
+      PartyBudgets ofParty = new PartyBudgets(ledger, account, party);
+      Verdict ofWorkspace =
+          isFree ? Verdict.GRANTED : new LoneJudge(ledger).judgeAlone(account, ask, call.proof);
+      Verdict verdict = ofParty.judge(ask, ofWorkspace, call.position);
+      if (verdict == null) {
+        return Outcome.Wait.PARTYS_ROOM_IS_UNKNOWN;
+      } else if (verdict.kind() == Verdict.Kind.AGAIN) {
+        return Outcome.Plain.SHORT;
+      } else if (verdict.kind() != Verdict.Kind.GRANTED) {
+        return deny(call, account, ask.limit(verdict.deniedLine()), timeMs);
+      }
+      ofParty.count(ask, cost);
     }
+
+    // It fits. The spending and the key's new state are one step.
     effects.countAlone(account, use, limits, timeMs, null, cost, Verdict.GRANTED, Long.MAX_VALUE);
-    if (admit.isReserve()) {
-      hold(admit, account, limits, timeMs);
+    if (call.isReserve()) {
+      hold(call, account, limits, timeMs);
     } else {
-      effects.becomeCharged(admit.position, admit.details, cost);
+      effects.becomeCharged(call.position, call.details, cost);
     }
     return Outcome.Plain.AS_ASKED;
   }
 
   /**
-   * A refund tells a key's span and limits by its time, so a change ends its millisecond's keys.
+   * Null if a new key may have this entry's time. A refund tells a key's span and limits by that
+   * time, so no key may share it with a change that came before.
    */
-  private boolean needsALaterTime(Account account, Position key, Ask ask) {
+  private Outcome.@Nullable Wait reasonToWait(Account account, Position key, Ask ask) {
     long timeMs = ask.timeMs();
-    return account.limitSet().liesInAClosedSpan(ask.limits(), timeMs)
-        || (ledger.usesFormat7() && account.hasSwitchedAt(timeMs))
-        || new WalletCalls(ledger, account).awaitsTheNextEntry(ask)
-        || new ExpiryOrder(ledger, account, timeMs).waitsForAHold(key, ask, timeMs);
+    if (account.limitSet().liesInAClosedSpan(ask.limits(), timeMs)) {
+      return Outcome.Wait.SPAN_HAS_CLOSED;
+    } else if (ledger.usesFormat7() && account.hasSwitchedAt(timeMs)) {
+      return Outcome.Wait.LIMITS_HAVE_SWITCHED;
+    } else if (new WalletCalls(ledger, account).awaitsTheNextEntry(ask)) {
+      return Outcome.Wait.ALLOWANCE_IS_SPENT;
+    } else if (new ExpiryOrder(ledger, account, timeMs).waitsForAHold(key, ask, timeMs)) {
+      return Outcome.Wait.BEHIND_AN_EXPIRED_HOLD;
+    }
+    return null;
+  }
+
+  private boolean isFreeHere(Account account, Use use, int[] limits, Cost cost, long timeMs) {
+    return !new Format7Overruns(ledger, account, timeMs).concern(limits)
+        && account.hasFree(use, limits, cost, timeMs)
+        && (use == Use.CHARGE
+            || !ledger.usesFormat8()
+            || SoftHolds.areWithinItsShare(account, limits, cost, timeMs));
+  }
+
+  private Outcome deny(CommandRow call, Account account, int limit, long timeMs) {
+    AlertRules.noteDenial(ledger, account, limit, timeMs);
+    long resetsAtMs = account.peek(limit, timeMs).period().endMs();
+    var denied = new KeyRecord.Denied(timeMs, call.isReserve(), call.cost(), limit, resetsAtMs);
+    return effects.become(call.position, call.details, denied, timeMs);
   }
 
   private void hold(CommandRow reserve, Account account, int[] limits, long timeMs) {
-
     Period[] periods = new Period[limits.length];
     for (int i = 0; i < limits.length; i++) {
       periods[i] = account.peek(limits[i], timeMs).period();
@@ -142,54 +187,29 @@ final class KeyRules {
     effects.become(reserve.position, reserve.details, hold, timeMs);
   }
 
-  /** Null if it fits, and its subject and member have then paid. */
-  private @Nullable Outcome judge(CommandRow admit, Account account, Ask ask, boolean isFree) {
-    long timeMs = ask.timeMs();
-    if (account.limitSet().needingMoreThan(Details.partyOf(admit.details), admit.cost()) != null) {
-      return Outcome.Plain.NO_LIMIT;
-    } else if (!isFree && !account.hasPeriods(ask.limits(), timeMs)) {
-      return Outcome.Plain.NO_PERIOD;
-    }
-    PartyBudgets own = new PartyBudgets(ledger, account, Details.partyOf(admit.details));
-    Verdict verdict =
-        own.judge(
-            ask,
-            isFree ? Verdict.GRANTED : new LoneJudge(ledger).judgeAlone(account, ask, admit.proof),
-            admit.position);
-    if (verdict == null) {
-      return Outcome.Plain.UNSETTLED;
-    } else if (verdict.kind() == Verdict.Kind.AGAIN) {
-      return Outcome.Plain.SHORT;
-    } else if (verdict.kind() == Verdict.Kind.GRANTED) {
-      own.count(ask, admit.cost());
-      return null;
-    }
-    int limit = ask.limit(verdict.deniedLine());
-    AlertRules.noteDenial(ledger, account, limit, timeMs);
-    long resetsAtMs = account.peek(limit, timeMs).period().endMs();
-    var denied = new KeyRecord.Denied(timeMs, admit.isReserve(), admit.cost(), limit, resetsAtMs);
-    return effects.become(admit.position, admit.details, denied, timeMs);
-  }
-
   private Outcome recordWork(Command.RecordWork work, long timeMs) {
     if (work.onlyNotesAReport()) {
       return effects.become(work.position(), work.details(), work.record(timeMs), timeMs);
     }
     Account account = accounts.edit(accounts.get(work.position(), work.rank()));
     Ask ask = Ask.of(account, Use.RECORD, work.cost(), timeMs);
-    if (ask.lineCount() == 0 || lacksItsParty(account, work)) {
+    if (ask.lineCount() == 0) {
       return Outcome.Plain.NO_LIMIT;
+    } else if (lacksItsParty(account, work)) {
+      return Outcome.Plain.NEEDS_A_PARTY;
     } else if (!account.hasPeriods(ask.limits(), timeMs)) {
       return Outcome.Plain.NO_PERIOD;
-    } else if (needsALaterTime(account, work.position(), ask)) {
-      return Outcome.Plain.UNSETTLED;
+    }
+    Outcome.Wait wait = reasonToWait(account, work.position(), ask);
+    if (wait != null) {
+      return wait;
     }
     PartyBudgets own = new PartyBudgets(ledger, account, Details.partyOf(work.details()));
     Verdict verdict =
         own.judge(
             ask, new LoneJudge(ledger).judgeAlone(account, ask, work.proof()), work.position());
     if (verdict == null) {
-      return Outcome.Plain.UNSETTLED;
+      return Outcome.Wait.PARTYS_ROOM_IS_UNKNOWN;
     } else if (verdict.kind() == Verdict.Kind.AGAIN) {
       return Outcome.Plain.SHORT;
     }

@@ -113,7 +113,7 @@ final class LimitChanges {
       return invalid("name: " + noRoom);
     }
     Limit predecessor = ledger.usesFormat7() ? filled.predecessor() : null;
-    return wallets().prepare(put.terms(), predecessor)
+    return wallets().prepare(put.terms(), predecessor).isReady()
         ? editor().put(put.terms(), period, predecessor).view()
         : notYet();
   }
@@ -147,7 +147,9 @@ final class LimitChanges {
     if (conflict != null) {
       return conflict;
     }
-    return wallets().prepare(delete.name()) ? editor().delete(delete.name()).view() : notYet();
+    return wallets().prepare(delete.name()).isReady()
+        ? editor().delete(delete.name()).view()
+        : notYet();
   }
 
   private @Nullable Answer grant(Request.Grant grant) {
@@ -189,7 +191,7 @@ final class LimitChanges {
     } else if (!account.hasPeriod(live.id(), nowMs)) {
       return null;
     }
-    return wallets().prepareGrant(live) ? grantAnew(live, grant) : notYet();
+    return wallets().prepareGrant(live).isReady() ? grantAnew(live, grant) : notYet();
   }
 
   private Answer grantAnew(Limit live, Request.Grant grant) {

@@ -4,6 +4,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Credit;
+import io.tallyhall.ledger.budget.Readiness;
 import io.tallyhall.ledger.budget.WalletEvents;
 import io.tallyhall.ledger.budget.WalletKeeper;
 import io.tallyhall.ledger.budget.WalletOpener;
@@ -42,16 +43,16 @@ public record WalletChanges(LedgerState ledger, Account home) {
     return Outcome.Plain.DONE;
   }
 
-  /** Each of these returns false if the change must be logged again. */
-  public boolean prepare(String name) {
+  /** Before a change of that name that needs no new wallet, such as a deletion. */
+  public Readiness prepare(String name) {
     return prepare(name, _ -> false);
   }
 
-  public boolean prepareGrant(Limit live) {
+  public Readiness prepareGrant(Limit live) {
     return prepare(live.name(), live::equals);
   }
 
-  public boolean prepare(PlanLimit put, @Nullable Limit predecessor) {
+  public Readiness prepare(PlanLimit put, @Nullable Limit predecessor) {
     boolean needsOne =
         put.spec().extras().rollover() > 0
             || (predecessor != null
@@ -60,17 +61,18 @@ public record WalletChanges(LedgerState ledger, Account home) {
     return prepare(put.name(), it -> needsOne && it.spec().meter().equals(put.spec().meter()));
   }
 
-  private boolean prepare(String name, Predicate<Limit> needing) {
+  private Readiness prepare(String name, Predicate<Limit> needing) {
     if (overtakesAHold()) {
-      return false;
+      return Readiness.AWAITS_A_HOLDS_END;
+    } else if (!ledger.usesFormat7()) {
+      return Readiness.READY;
     }
-    return !ledger.usesFormat7()
-        || opener()
-            .prepare(
-                name,
-                needing,
-                home.isShared() ? 0 : throughMs(ledger.timeMs()),
-                ledger.changeAllowance());
+    return opener()
+        .prepare(
+            name,
+            needing,
+            home.isShared() ? 0 : throughMs(ledger.timeMs()),
+            ledger.changeAllowance());
   }
 
   private boolean overtakesAHold() {
@@ -109,7 +111,7 @@ public record WalletChanges(LedgerState ledger, Account home) {
     if (replayed
         ? overtakesAHold()
         : home.changeDueAtMs() <= ledger.timeMs()
-            || !prepare(name, limit -> home.wallets().knowsGrant(limit, key))) {
+            || !prepare(name, limit -> home.wallets().knowsGrant(limit, key)).isReady()) {
       return Outcome.Plain.SHORT;
     }
     Wallet wallet = home.wallets().having(name, key).orElse(null);

@@ -182,7 +182,7 @@ final class WorkspaceChanges {
     account = wallets.home();
     boolean areReady = true;
     for (PlanLimit put : transition.puts()) {
-      areReady &= wallets.prepare(put, transition.continuedBy(put));
+      areReady &= wallets.prepare(put, transition.continuedBy(put)).isReady();
     }
     Set<String> ending = new TreeSet<>(transition.deletes());
     if (transition.settings().life().isDeleted()) {
@@ -190,7 +190,7 @@ final class WorkspaceChanges {
       limitSet.wallets().forEach(mark -> ending.add(limitSet.limit(mark.limit()).name()));
     }
     for (String name : ending) {
-      areReady &= wallets.prepare(name);
+      areReady &= wallets.prepare(name).isReady();
     }
     return areReady;
   }

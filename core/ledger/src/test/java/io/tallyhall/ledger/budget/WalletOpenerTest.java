@@ -18,12 +18,12 @@ class WalletOpenerTest {
     home.adopt(LimitSet.EMPTY.with(limit));
     home.open(0, new Period(0, 1_000), 0);
     var opener = new WalletOpener(home, 100, 100);
-    assertThat(opener.open(limit)).isFalse();
+    assertThat(opener.open(limit)).isEqualTo(Readiness.AWAITS_A_COUNT);
     opener.noteCount(new Budget(0, 0), 1, 100);
 
     WalletKeeper.noteKey(home, 0, 120);
 
-    assertThat(opener.open(limit)).isTrue();
+    assertThat(opener.open(limit)).isEqualTo(Readiness.READY);
     assertThat(home.limitSet().wallets().getFirst().openFromMs()).isGreaterThan(120);
   }
 }

@@ -182,7 +182,7 @@ final class EndedHoldAttempt extends KeyAttempt {
 
   @Override
   public void applied(Outcome outcome) {
-    if (outcome == Outcome.Plain.NO_LIMIT) {
+    if (outcome == Outcome.Plain.NO_LIMIT || outcome == Outcome.Plain.NEEDS_A_PARTY) {
       startOver();
     } else if (unchanged == null) {
       super.applied(outcome);
