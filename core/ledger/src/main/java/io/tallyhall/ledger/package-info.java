@@ -4,7 +4,7 @@
  * so every replica reaches the same state. For each limit and period, over all the ranges of a
  * workspace:
  *
- * <pre>in transit + paid for uncopied verdicts + sum of (free + held + used) = limit</pre>
+ * <pre>in transit + paid for uncopied verdicts + repaid + sum of (free + held + used) = limit</pre>
  *
  * <p>All of it belongs to the decision thread, except a frozen {@link
  * io.tallyhall.ledger.LedgerImage}.

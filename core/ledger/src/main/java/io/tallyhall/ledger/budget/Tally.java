@@ -17,7 +17,7 @@ final class Tally {
     CLOSED
   }
 
-  /** Whether the other holders have told home their usage in this round. Likewise stored. */
+  /** Whether the other holders have reported in this round. The order is stored too. */
   enum Count {
     UNASKED,
     AWAITED,
@@ -27,11 +27,14 @@ final class Tally {
   /** Never changed. */
   static final Tally NONE = new Tally();
 
-  /** At home, the other holders' usage that it knows. At those, minus that. */
+  /**
+   * Home keeps here the usage that other holders have reported. Each of those keeps its own reports
+   * as a negative amount, so that a sum over all holders counts them once.
+   */
   Usage told = Usage.NONE;
 
   // Only home has the rest.
-  /** The usage that the wallet has. */
+  /** The usage that the wallet has counted so far. */
   Usage counted = Usage.NONE;
 
   Stage stage = Stage.ABSENT;

@@ -48,7 +48,7 @@ public final class WalletKeeper {
     return schedule != null && schedule.isOpen() ? new WalletKeeper(home, schedule, entryMs) : null;
   }
 
-  /** Those of all the open wallets. */
+  /** A keeper for each of home's open wallets. */
   public static List<WalletKeeper> all(Account home, long entryMs) {
     return home.schedules.stream()
         .filter(WalletSchedule::isOpen)
@@ -118,7 +118,7 @@ public final class WalletKeeper {
     publish();
   }
 
-  /** Those of the current period, whether spent or not. */
+  /** How many plain grants the current period has, whether spent or not. */
   public long plainGrants() {
     return wallet.outlook().plainGrantsOfCurrentPeriod();
   }
@@ -278,7 +278,7 @@ public final class WalletKeeper {
     }
   }
 
-  /** By a hard budget itself, which drops the overage that passes its bound. */
+  /** Goes by the hard budget's own figures, which leave out overage that passes its bound. */
   private long uncountedWork(CounterKey period) {
     Allotment pool = poolOf(period);
     return pool.demand() - pool.talliedUsage().held() - wallet.outlook().work(period);

@@ -5,7 +5,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Home's schedules, oldest first. Every deleted limit may have one, so they are found by its id.
+ * The schedules of home's wallets, oldest first. Every deleted limit may have one, so they are
+ * found by its id.
  */
 final class WalletSchedules {
   static final WalletSchedules NONE = new WalletSchedules(List.of());

@@ -33,7 +33,7 @@ final class PeriodSpending {
 
   Stage stage = Stage.REPLACED;
 
-  /** A limit and its successor have the same one. */
+  /** A limit and its successor spend the same size. */
   Source size;
 
   /** Whether an {@link Opening} has shared its size, so that only its reach tells what it left. */
@@ -53,7 +53,7 @@ final class PeriodSpending {
   /** How many holds must end before it gives up calling credit back for its debt. */
   long awaitedHolds;
 
-  /** Those holds are the ones with a span number below this. */
+  /** The {@link #awaitedHolds} are those with a span number below this. */
   long awaitedBelow;
 
   PeriodSpending(CounterKey key, long startMs, boolean soft, long firstSpan, Source size) {

@@ -26,7 +26,7 @@ final class WalletState {
   long lastSerial;
   long spanNumber;
 
-  /** Only during one event. */
+  /** What the open span keeps during one event: see {@link #pinOpenSpan}. */
   private @Nullable Parts pinnedParts;
 
   Source add(Source.Kind kind, String key, long expiresAtMs) {
@@ -35,7 +35,7 @@ final class WalletState {
     return source;
   }
 
-  /** It has a family of its own, and is not yet among the periods. */
+  /** The new period shares no plain grants with another, and is not yet among {@link #periods}. */
   PeriodSpending newPeriod(Terms terms, long firstSpan, @Nullable Source sharedSize) {
     Source size = sharedSize == null ? add(Source.Kind.SIZE, "", Answer.NEVER) : sharedSize;
     PeriodSpending period =
@@ -50,7 +50,7 @@ final class WalletState {
         .orElseGet(() -> add(Source.Kind.ROLLOVER, ROLLOVER_KEY, Answer.NEVER));
   }
 
-  /** The balance, which counts what holds may still spend of it. */
+  /** What is left of the rollover balance, including what is pledged to holds. */
   long rolledOver() {
     return findSource(it -> it.kind == Source.Kind.ROLLOVER && it.isLive())
         .map(it -> spare(it) + pledges().of(it))
@@ -86,7 +86,7 @@ final class WalletState {
         it -> !key.isEmpty() && it.key.equals(key) && it.kind != Source.Kind.ROLLOVER);
   }
 
-  /** The current one is found at once. */
+  /** Searches from the end, where the current period is. */
   Optional<PeriodSpending> findPeriod(@Nullable CounterKey key) {
     for (PeriodSpending period : periods.reversed()) {
       if (period.key.equals(key)) {
@@ -147,7 +147,7 @@ final class WalletState {
     return walkRoom(period, payersOf(period), Long.MAX_VALUE, wanted, (_, _) -> {});
   }
 
-  /** The same of its size alone, for a period that is not current. */
+  /** How much a period that is not current may take of its own size. */
   long roomInSize(PeriodSpending period) {
     var payers = period.reach.sources().headSet(period.size, true);
     return walkRoom(period, payers, Long.MAX_VALUE, period.size::equals, (_, _) -> {});
