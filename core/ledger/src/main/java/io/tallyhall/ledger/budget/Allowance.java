@@ -20,6 +20,12 @@ public final class Allowance {
 
   private boolean isInForce;
   private boolean isSpentByAny;
+  private long leastForAStep;
+
+  /** For the simulation, whose workspaces are too small to spend it. Every replica must do this. */
+  public void fitOnly(int steps) {
+    leastForAStep = Math.ceilDiv(VISITS, steps);
+  }
 
   /** It is in force in the entries of cluster format 8 and later. */
   public void renew(boolean inForce) {
@@ -32,6 +38,10 @@ public final class Allowance {
     return isInForce;
   }
 
+  public boolean isSpentByAny() {
+    return isSpentByAny;
+  }
+
   public boolean isSpentBy(Account account) {
     return isSpentByAny && visits.getOrDefault(account.slot(), 0L) >= VISITS;
   }
@@ -39,8 +49,8 @@ public final class Allowance {
   public void charge(Account account, long more) {
     if (isInForce) {
       visits = visits.isEmpty() ? new HashMap<>() : visits;
-      isSpentByAny |=
-          visits.merge(account.slot(), Math.min(more, MOST_FOR_A_STEP), Long::sum) >= VISITS;
+      long counted = Math.max(leastForAStep, Math.min(more, MOST_FOR_A_STEP));
+      isSpentByAny |= visits.merge(account.slot(), counted, Long::sum) >= VISITS;
     }
   }
 }

@@ -28,16 +28,19 @@ record WalletCalls(LedgerState ledger, Account account) {
       return false;
     }
     boolean isReady = true;
+    boolean asksAWallet = false;
     for (int line = 0; line < call.lineCount(); line++) {
       WalletRoute route = call.route(account, line, ledger.timeMs());
       if (route == WalletRoute.BY_WALLET || route == WalletRoute.AFTER_A_COUNT) {
         requireNonNull(keeperOf(call.limit(line))).countOpenSpan();
       }
-      if (route == WalletRoute.BY_WALLET && call.use() == Use.GROW) {
-        // The wallet works out its room, even if that then refuses it.
-        charge();
-      }
+      asksAWallet |= route == WalletRoute.BY_WALLET;
       isReady &= !route.waits();
+    }
+    if (asksAWallet && call.use() == Use.GROW) {
+      // The wallets work out their room, even if that then refuses it. One charge covers them all,
+      // and leaves enough for the claim that may follow in the same command.
+      charge();
     }
     return isReady;
   }
