@@ -67,3 +67,16 @@ A sliding limit has no `resets_at` to go by either. The wait is now a field of t
 | With waits | 2,523, 7,635 and 383 ms | 3.18 ms |
 
 No promise broke and no denial was wrong, but one call stayed undecided in the worst run. Each run with waits was slower than its twin, as were five of six before the holds were sorted once. In the quietest pair the gap had closed after about ten seconds of denials, so cold code may be much of it. This needs measuring on idle cores at the full rate.
+
+At `36114ff6`, `./tallyhall bench workloads/last-drop.json --nodes 8` then ran at the full rate on 32 idle cores, three times each way and in turn. Only `LinkSettings.of` differed. Each cell is the median, with the range in brackets.
+
+| | Without waits | With waits |
+|---|--:|--:|
+| The hot workspace's p99, in ms | 25.1 (23.8 to 26.1) | 40.7 (34.8 to 52.5) |
+| The p99 of its worst second, in ms | 44 (39 to 112) | 106 (97 to 186) |
+| The neighbours' p99, in ms | 11.2 (10.9 to 11.3) | 16.8 (14.6 to 19.2) |
+| CPU for a decision, in microseconds | 131 (121 to 135) | 138 (137 to 139) |
+| Seconds that the cores waited for their host | 18 (12 to 22) | 52 (40 to 88) |
+
+All six audits were clean. The p99 was higher with waits in every pair, but so was the time that the host took away, so these runs cannot separate the two.
+The Java client asks for waits and the benchmark does not, so its figures for a budget that runs out may flatter what users see.
