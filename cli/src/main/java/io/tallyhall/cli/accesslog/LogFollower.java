@@ -2,7 +2,6 @@ package io.tallyhall.cli.accesslog;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -35,7 +34,7 @@ public final class LogFollower implements Closeable {
       Consumer<String> notices)
       throws IOException {
     // With a folder in use, there may be lines that wait, or a loss to name.
-    if (listing.list().isEmpty() && !Files.exists(folder)) {
+    if (listing.list().isEmpty() && !StateFolder.isInUse(folder)) {
       throw new IllegalArgumentException("there is no file " + listing.log());
     }
     this.listing = listing;

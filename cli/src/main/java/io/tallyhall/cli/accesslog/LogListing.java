@@ -78,6 +78,8 @@ public final class LogListing {
     try (DirectoryStream<Path> all =
         Files.newDirectoryStream(requireNonNull(file.getParent()), glob)) {
       all.forEach(files::add);
+    } catch (NoSuchFileException e) {
+      throw new IllegalArgumentException("there is no folder " + file.getParent(), e);
     }
     return files;
   }

@@ -6,9 +6,11 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Sha256;
@@ -18,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -34,6 +37,7 @@ record LoggedCall(long timeMs, @Nullable ObjectNode request) {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
   private static final List<String> OF_WORK =
       List.of("id", "time", "workspace", "subject", "member", "amounts", "labels");
@@ -44,7 +48,10 @@ record LoggedCall(long timeMs, @Nullable ObjectNode request) {
   private static final String TIME_RULE =
       "time must be seconds since 1970, or an RFC 3339 instant after that year's start";
 
-  /** Throws {@link InvalidRequestException} for a bad line. */
+  /**
+   * Throws {@link InvalidRequestException} for a bad line. It checks every field, since one that
+   * the disk or a node could not take would stop the lines that share its batch.
+   */
   static LoggedCall parse(LogLine line) {
     Rules.check(!line.isTooLong(), "a line must have at most 16 KiB");
     JsonNode fields = readJson(line.bytes());
@@ -94,9 +101,12 @@ record LoggedCall(long timeMs, @Nullable ObjectNode request) {
   }
 
   private static @Nullable ObjectNode refund(JsonNode fields) {
-    return isLeftOut(fields.path("refund"))
-        ? null
-        : request("refund", fields).put("key", required(fields, "refund"));
+    if (isLeftOut(fields.path("refund"))) {
+      return null;
+    }
+    String key = required(fields, "refund");
+    Rules.checkText("refund", key);
+    return request("refund", fields).put("key", key);
   }
 
   private static @Nullable ObjectNode record(JsonNode fields, long timeMs) {
@@ -105,21 +115,31 @@ record LoggedCall(long timeMs, @Nullable ObjectNode request) {
       return null;
     }
     String id = required(fields, "id");
+    Rules.check(UTF_8.newEncoder().canEncode(id), "id must be UTF-8");
     var party = Party.of(optional(fields, "subject"), optional(fields, "member"));
     // With the time in its key, a request that repeats another's id is billed all the same.
     String key = (PLAIN_ID.matcher(id).matches() ? id : Sha256.hex(id)) + "@" + timeMs;
     ObjectNode request = request("record", fields).put("key", SubjectKey.of(party, key));
     request.put("subject", party.subject()).put("member", party.member()).set("amounts", amounts);
     if (fields.hasNonNull("labels")) {
-      Rules.check(fields.get("labels").isObject(), "labels must be an object");
-      ObjectNode labels = JSON.createObjectNode();
-      fields
-          .get("labels")
-          .fieldNames()
-          .forEachRemaining(name -> labels.put(name, optional(fields.get("labels"), name)));
-      request.set("labels", labels.removeNulls().isEmpty() ? null : labels);
+      Labels labels = labelsOf(fields.get("labels"));
+      request.set("labels", labels.isEmpty() ? null : JSON.valueToTree(labels.toMap()));
     }
     return request.removeNulls();
+  }
+
+  /** Without those that are left out. */
+  private static Labels labelsOf(JsonNode given) {
+    Rules.check(given.isObject(), "labels must be an object");
+    Map<String, String> byName = new HashMap<>();
+    for (Map.Entry<String, JsonNode> each : given.properties()) {
+      Rules.checkName("each name in labels", each.getKey());
+      String value = optional(given, each.getKey());
+      if (value != null) {
+        byName.put(each.getKey(), value);
+      }
+    }
+    return Labels.of(byName);
   }
 
   private static ObjectNode request(String op, JsonNode fields) {

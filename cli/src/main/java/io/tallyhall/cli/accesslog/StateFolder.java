@@ -32,6 +32,7 @@ final class StateFolder implements Closeable {
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .build();
+  private static final String PROGRESS = "progress.json";
   private static final int VERSION = 1;
   private static final int BLOCK_BYTES = 4_096;
 
@@ -55,7 +56,7 @@ final class StateFolder implements Closeable {
   StateFolder(Path folder, long mostBytes, Consumer<String> notices) throws IOException {
     this.mostBytes = mostBytes;
     this.notices = notices;
-    progressFile = folder.resolve("progress.json");
+    progressFile = folder.resolve(PROGRESS);
     rejectedFile = folder.resolve("rejected.jsonl");
     waitingFolder = DurableFiles.createFolder(folder.resolve("waiting"));
     lock = FileChannel.open(folder.resolve(".lock"), CREATE, WRITE);
@@ -68,6 +69,11 @@ final class StateFolder implements Closeable {
       lock.close();
       throw e;
     }
+  }
+
+  /** False for a folder that has only been made, as by a service manager. */
+  static boolean isInUse(Path folder) {
+    return Files.exists(folder.resolve(PROGRESS));
   }
 
   private void recover() throws IOException {

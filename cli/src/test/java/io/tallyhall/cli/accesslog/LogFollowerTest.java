@@ -331,6 +331,10 @@ class LogFollowerTest {
         "{'id':'a','time':1800000000,'workspace':'w','amounts':{'t':-1}}|whole number",
         "{'id':'a','time':1800000000,'workspace':'w','amounts':{'t':1.5}}|whole number",
         "{'id':'a','time':1800000000,'workspace':'w','amounts':{'t':9007199254740992}}|t must",
+        "{'id':'a','time':1800000000,'workspace':'w','amounts':{'t':1},'labels':{'m':'\\ud800'}}|labels.m",
+        "{'id':'a','time':1800000000,'workspace':'w','amounts':{'t':1},'labels':{'a b':'c'}}|name in labels",
+        "{'id':'\\ud800','time':1800000000,'workspace':'w','amounts':{'t':1}}|id must",
+        "{'time':1800000000,'workspace':'w','refund':'\\ud800'}|refund must",
         "{'id':'a','time':1800000000,'workspace':'é','amounts':{'t':1}}|UTF-8"
       })
   void aBadLineIsNamedAndHoldsUpNoOther(String line, String cause) throws Exception {
@@ -341,6 +345,26 @@ class LogFollowerTest {
     assertThat(catchUp()).isEqualTo(new LogFollower.Totals(2, 1, true));
     assertThat(rejected().getFirst().path("why").asText()).contains(cause);
     assertThat(notices).singleElement().asString().contains(log + " at byte " + offset, cause);
+  }
+
+  @Test
+  void aTimeWithoutQuotesMayEndInZeros() throws Exception {
+    append(log, line("a", "TIME", "acme").replace("\"TIME\"", "1800000000.000"));
+    catchUp();
+
+    assertThat(billed).containsExactly("a@1800000000000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mistyped.log, there is no file", "mistyped/access.log, there is no folder"})
+  void aWrongPathIsRefusedThoughTheStateFolderHasBeenMade(String path, String cause)
+      throws Exception {
+    Path made = Files.createDirectory(folder.resolve("made"));
+    var listing = new LogListing(folder.resolve(path), List.of());
+
+    assertThatThrownBy(() -> new LogFollower(listing, made, 1, this::answer, notices::add))
+        .hasMessageContaining(cause);
+    assertThat(made).isEmptyDirectory();
   }
 
   @Test
