@@ -27,7 +27,7 @@ A Python generator can be asked. It waits for its reader only if its frame has n
 The bytecode tells the two apart, since the `RESUME` that follows says whether it was a `yield` or an `await`. Generators behind `contextlib` are skipped, because they wait at a `yield` while the real block runs.
 
 The client looks every 0.7 s. Our first version asked only where the generator was, and so missed one behind a slow reader, which runs only for instants. It now also compares the identities of the generator's variables between looks, which each chunk changes.
-A generator that passes its chunks on with `yield from` changes none. If it has counted something, and every look for a minute finds it waiting, it is stopped wrongly, though its work is still billed. One that has counted nothing gets 15 minutes.
+A generator that passes its chunks on with `yield from` changes none, so it gets 15 minutes, as one that has counted nothing does. Python 3.12 could report each resumption through `sys.monitoring`, but the client also runs on 3.11.
 
 A promise or a future that will never end looks just like one that waits. These get 15 minutes, which is a judgement and not a measurement: a dropped one costs only denials for that time, and a wrong stop costs the work.
 

@@ -85,6 +85,56 @@ def test_a_generator_behind_a_slow_reader_keeps_its_hold(
     assert bills(script) == [9]
 
 
+def test_a_generator_that_passes_chunks_on_keeps_its_hold(script: Script) -> None:
+    """None of its variables shows that it has run."""
+
+    def reply() -> Iterator[str]:
+        with script.client().stream_reservation("w", NINE, ttl=TTL) as hold:
+            hold.use("tokens", 1)
+            yield from ["one", "two"]
+            hold.use("tokens", 8)
+
+    def extensions() -> int:
+        return script.calls().count("extend")
+
+    for _ in reply():
+        enough = extensions() + 6
+        until(lambda: bills(script) or extensions() > enough)  # noqa: B023
+    assert bills(script) == [9]
+
+
+@pytest.mark.xfail(raises=Refused, strict=True, reason="nothing shows that it has run")
+def test_a_generator_with_no_variable_for_its_chunk_keeps_its_hold(
+    script: Script, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_scope, "UNREAD_SECONDS", 1)
+
+    def reply(chunks: list[int]) -> Iterator[int]:
+        with script.client().stream_reservation("w", NINE, ttl=TTL) as hold:
+            hold.use("tokens", 1)
+            while chunks:
+                yield chunks.pop()
+            hold.use("tokens", 8)
+
+    for _ in reply([*range(2_000)]):
+        time.sleep(0 if bills(script) else 0.02)
+
+
+def test_a_dropped_generator_that_passes_chunks_on_is_stopped_later(
+    script: Script, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_scope, "SILENT_SECONDS", 0)
+
+    def reply() -> Generator[str, None, None]:
+        with script.client().stream_reservation("w", NINE, ttl=TTL) as hold:
+            hold.use("tokens", 1)
+            yield from ["one", "two"]
+
+    next(stream := reply())
+    until(lambda: bills(script) == [1])
+    stream.close()
+
+
 def test_a_scope_in_a_context_manager_belongs_to_the_block_that_uses_it(script: Script) -> None:
     @contextmanager
     def metered() -> Iterator[Reservation]:

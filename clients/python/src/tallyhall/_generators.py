@@ -13,6 +13,7 @@ from types import CodeType, FrameType
 _IS_GENERATOR = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 # The lowest two bits of the argument of RESUME, as the `dis` module documents them.
 _AFTER_YIELD, _AFTER_YIELD_FROM, _PLACE_BITS = 1, 2, 3
+_AT_A_YIELD = (_AFTER_YIELD, _AFTER_YIELD_FROM)
 
 
 class WatchedGenerator:
@@ -26,10 +27,14 @@ class WatchedGenerator:
         Behind a slow reader it runs only for instants, but each chunk changes its variables.
         """
         frame = self._frame
-        if frame.f_back or not _yields_at(frame.f_code, frame.f_lasti):
+        if frame.f_back or _place(frame.f_code, frame.f_lasti) not in _AT_A_YIELD:
             return False
         before, self._variables = self._variables, [*map(id, list(frame.f_locals.values()))]
         return before in ([], self._variables)
+
+    def hides_its_chunks(self) -> bool:
+        """Within `yield from`, chunks pass through it and change none of its variables."""
+        return _place(self._frame.f_code, self._frame.f_lasti) == _AFTER_YIELD_FROM
 
 
 def enclosing_generator() -> WatchedGenerator | None:
@@ -51,9 +56,9 @@ def _is_context_manager(frame: FrameType) -> bool:
 
 
 @functools.lru_cache(maxsize=256)
-def _yields_at(code: CodeType, offset: int) -> bool:
-    """False at an `await`, where it waits for its own work."""
+def _place(code: CodeType, offset: int) -> int:
+    """Tells a `yield` from an `await`, where it waits for its own work."""
     for instruction in dis.get_instructions(code):
         if instruction.opname == "RESUME" and instruction.offset >= offset:
-            return (instruction.arg or 0) & _PLACE_BITS in (_AFTER_YIELD, _AFTER_YIELD_FROM)
-    return False
+            return (instruction.arg or 0) & _PLACE_BITS
+    return 0

@@ -22,9 +22,10 @@ from tallyhall._runner import Send, background
 from tallyhall._scope_log import DETAILS, ScopeLog
 from tallyhall._tally import Tally, was_released
 
-# A generator that nobody reads for this long, or a time to live, is stopped. Until it has counted
-# something, its usage may be yet to come, so it gets as long as a model may need.
-UNREAD_SECONDS, UNREAD_SECONDS_WITHOUT_WORK = 60.0, 900.0
+# A generator that nobody reads for this long, or a time to live, is stopped.
+UNREAD_SECONDS = 60.0
+# It gets as long as a model may need if its usage may be yet to come, or its chunks cannot be seen.
+SILENT_SECONDS = 900.0
 # A kill may lose a second of work, of which some is slack for a copy, a late timer and the way.
 REPORT_SECONDS = 0.7
 LOG = logging.getLogger("tallyhall")
@@ -193,9 +194,8 @@ class Scope:
         if not (self.tally.counts and self._generator and self._generator.is_unread()):
             self._ran_at = now
             return False
-        patience = (
-            UNREAD_SECONDS if any(self.tally.totals.values()) else UNREAD_SECONDS_WITHOUT_WORK
-        )
+        may_be_alive = self._generator.hides_its_chunks() or not any(self.tally.totals.values())
+        patience = SILENT_SECONDS if may_be_alive else UNREAD_SECONDS
         return now >= max(self._kept_until, self._ran_at + max(patience, self._ttl))
 
     def _extend_until_settled(self) -> Steps[None]:
