@@ -32,7 +32,7 @@ Files keep the bytes of 0.7.0, and records in them are finished. Each says how o
 |---|---|---|
 | nginx | Withdraw unless `$upstream_bytes_sent` shows that something was sent | It is exact. It also covers nginx's own 500 after a charge. |
 | Envoy | Log the key on the flags `UF`, `UH` and `UO`, and refund from the log | The refund ran. Envoy did not, so the settings are only parsed against its definitions. |
-| Traefik | Ask the application before the charge | It costs a request, and leaves the moment between the two steps. |
+| Traefik | Ask the application before the charge | It costs a request, and leaves the moment between the two steps, which [its log now covers](checks-of-0.8-edges.md#refunds-behind-traefik). |
 
 Traefik's `errors` middleware was rejected without a run. It has no secret to withdraw with, and cannot tell its own 502 from the application's.
 

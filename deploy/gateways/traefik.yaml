@@ -1,10 +1,17 @@
 # Traefik in front of your application, charging each request. Give it to the file provider, and edit
-# the addresses, the token, the workspace and the way that users sign in.
+# the addresses, the token, the workspace and the way that users sign in. It needs traefik-log.yaml.
 http:
   routers:
     application:
       rule: PathPrefix(`/`)
-      middlewares: [sign-in, application-is-up, name-the-charge, charge, hide-the-token]
+      middlewares:
+        - sign-in
+        - application-is-up
+        - name-the-charge
+        - charge
+        - hide-the-token
+        - try-again-if-unsent
+        - refuse-a-second-try
       service: application
 
   middlewares:
@@ -13,7 +20,7 @@ http:
         usersFile: /etc/tallyhall/users
         headerField: Tallyhall-Subject
 
-    # Traefik cannot take a charge back, so it charges nothing while the application is down.
+    # A refund comes only later, from the log, so it charges nothing while the application is down.
     # Give any path that your application answers with 200.
     application-is-up:
       forwardAuth:
@@ -26,6 +33,7 @@ http:
         customRequestHeaders:
           Authorization: Bearer YOUR_DECIDE_TOKEN
           Tallyhall-Workspace: acme
+          Tallyhall-Key: ""
           Tallyhall-Member: ""
           Tallyhall-Meter: requests
           Tallyhall-Amount: "1"
@@ -51,6 +59,22 @@ http:
           Authorization: ""
           # Some servers would read a user's header of this name as Tallyhall-Key.
           Tallyhall_Key: ""
+
+    # Traefik logs the same 502 whether or not the application got the request. These two turn it
+    # into a 429 if nothing was sent, and `tallyhall bill-log` then refunds the charge.
+    # Never have it retry on a status, since a request that was served would then be refunded.
+    try-again-if-unsent:
+      retry:
+        attempts: 2
+
+    refuse-a-second-try:
+      rateLimit:
+        average: 1
+        burst: 1
+        # Keep it longer than the 30 s for which Traefik tries to connect.
+        period: 1m
+        sourceCriterion:
+          requestHeaderName: Tallyhall-Key
 
   services:
     application:

@@ -1,4 +1,4 @@
-"""`tallyhall bill-log`, on the log that real nginx writes with deploy/gateways/nginx-log.conf."""
+"""`tallyhall bill-log`, on the logs that real nginx and Traefik write with deploy/gateways."""
 
 from __future__ import annotations
 
@@ -7,9 +7,11 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import threading
 import time
+import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -22,7 +24,7 @@ from typing import Any
 import pytest
 
 from rig import PORT, PROXY_PORT, ROOT, Cluster, send, until
-from test_proxies import ask, proxy, serving
+from test_proxies import Echo, ask, proxy, serving
 
 TOKENS = 7
 
@@ -207,6 +209,55 @@ def test_a_line_refunds_a_request_that_was_never_passed_on(site: Site) -> None:
 
     assert site.once(token=token).returncode == 0
     assert site.billed() == 0
+
+
+def bill_after_traefiks_refunds(site: Site) -> int:
+    token = site.cluster.new_token(uuid.uuid4().hex, scopes=["decide", "billing"])
+    assert site.once(token=token).returncode == 0
+    return site.cluster.bill(site.workspace)
+
+
+def test_traefik_bills_nobody_if_the_application_stops_after_its_check(site: Site) -> None:
+    with socket.socket() as closed, serving(Echo) as application:
+        closed.bind(("127.0.0.1", 0))
+        gone = f"127.0.0.1:{closed.getsockname()[1]}"
+        health = f"127.0.0.1:{application.server_port}/health"
+        edits = {
+            "10.0.1.1:8000": gone,
+            f"{gone}/health": health,
+            "/var/log/traefik": str(site.folder),
+        }
+        with proxy("traefik.yaml", site.cluster, site.workspace, edits):
+            assert [ask("ann").code for _ in range(3)] == [429] * 3
+            until(lambda: site.log.read_text().count("\n") == 3)
+    assert bill_after_traefiks_refunds(site) == 0
+
+
+def test_traefik_refunds_nothing_that_the_application_has_got(site: Site) -> None:
+    keys = []
+
+    class Failing(Echo):
+        def do_POST(self) -> None:
+            self.rfile.read(4)
+            keys.append(self.headers["Tallyhall-Key"])
+            if self.path != "/dies":
+                self.send_error(int(self.path[1:]))
+
+    site.cluster.limit(site.workspace, "requests", 4)
+    with serving(Failing) as application:
+        edits = {
+            "10.0.1.1:8000": f"127.0.0.1:{application.server_port}",
+            "/var/log/traefik": str(site.folder),
+            # Every request is logged, as in a log that serves other purposes too.
+            '["429"]': '["100-599"]',
+        }
+        with proxy("traefik.yaml", site.cluster, site.workspace, edits):
+            codes = [ask("ann", path=path).code for path in ("/dies", "/429", "/502", "/503")]
+            forged = [("Tallyhall-Workspace", site.workspace), ("Tallyhall-Key", keys[0])]
+            codes += [ask("ann", forged, password).code for password in ("secret", "wrong")]
+            assert codes == [502, 429, 502, 503, 429, 401]
+            until(lambda: site.log.read_text().count(keys[0]) == 2)
+    assert bill_after_traefiks_refunds(site) == len(keys) == 4
 
 
 def test_a_mistake_stops_it_with_its_cause_and_loses_nothing(site: Site) -> None:

@@ -60,13 +60,12 @@ def serving(handler: type[BaseHTTPRequestHandler]) -> Iterator[ThreadingHTTPServ
 
 def command_for(settings: Path) -> list[str]:
     if settings.name == "traefik.yaml":
-        return [
-            "traefik",
-            f"--entryPoints.web.address=127.0.0.1:{PROXY_PORT}",
-            f"--providers.file.filename={settings}",
-            "--global.checkNewVersion=false",
-            "--global.sendAnonymousUsage=false",
-        ]
+        static = settings.with_name("traefik-log.yaml")
+        with static.open("a") as more:
+            print(f"entryPoints: {{web: {{address: '127.0.0.1:{PROXY_PORT}'}}}}", file=more)
+            print(f"providers: {{file: {{filename: '{settings}'}}}}", file=more)
+            print("global: {checkNewVersion: false, sendAnonymousUsage: false}", file=more)
+        return ["traefik", f"--configFile={static}"]
     kinds = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     paths = "".join(f"{kind}_temp_path {kind};" for kind in kinds)
     main = settings.with_name("main.conf")
@@ -87,9 +86,9 @@ def proxy(
         (folder / "users").write_text(f"ann:{{SHA}}{digest}\nbob:{{SHA}}{digest}\n")
         (folder / "users").chmod(0o644)
         (folder / "ca.pem").write_bytes(cluster.ca.read_bytes())
-        settings = (ROOT / "deploy/gateways" / name).read_text()
-        for old, new in {
+        edits = {
             "/etc/tallyhall": temporary,
+            "/var/log/traefik": temporary,
             "acme": workspace,
             "YOUR_DECIDE_TOKEN": cluster.token,
             "0.0.0.0:8080": f"127.0.0.1:{PROXY_PORT}",
@@ -97,9 +96,12 @@ def proxy(
             "tallyhall.internal:7400": f"127.0.0.1:{PORT}",
             **{f"10.0.0.{node + 1}:7400": f"127.0.0.1:{PORT + node}" for node in range(3)},
             **(edits or {}),
-        }.items():
-            settings = settings.replace(old, new)
-        (folder / name).write_text(settings)
+        }
+        for file in (name, "traefik-log.yaml"):
+            settings = (ROOT / "deploy/gateways" / file).read_text()
+            for old, new in edits.items():
+                settings = settings.replace(old, new)
+            (folder / file).write_text(settings)
         with running(*command_for(folder / name)) as process:
             until(lambda: ask("ann", password="wrong").code == 401)
             yield process
@@ -172,22 +174,6 @@ def test_nobody_is_billed_while_the_application_is_down(
         with proxy(name, cluster, workspace, edits):
             assert {ask("ann").code for _ in range(3)} <= {500, 503}
     assert bill_once_settled(cluster, workspace) == 0
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="Traefik cannot withdraw")
-def test_traefik_bills_nobody_if_the_application_stops_after_its_check(
-    cluster: Cluster, workspace: str
-) -> None:
-    with socket.socket() as closed:
-        closed.bind(("127.0.0.1", 0))
-        with serving(Echo) as application:
-            gone = f"127.0.0.1:{closed.getsockname()[1]}"
-            health = f"127.0.0.1:{application.server_port}/health"
-            edits = {"10.0.1.1:8000": gone, f"{gone}/health": health}
-            with proxy("traefik.yaml", cluster, workspace, edits):
-                assert ask("ann").code == 502
-    if bill_once_settled(cluster, workspace):
-        pytest.fail("the request is billed")
 
 
 def test_nginx_withdraws_nothing_that_the_application_has_got(

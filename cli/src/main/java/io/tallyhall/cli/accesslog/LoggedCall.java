@@ -54,7 +54,8 @@ record LoggedCall(long timeMs, @Nullable ObjectNode request) {
    */
   static LoggedCall parse(LogLine line) {
     Rules.check(!line.isTooLong(), "a line must have at most 16 KiB");
-    JsonNode fields = readJson(line.bytes());
+    JsonNode written = readJson(line.bytes());
+    JsonNode fields = TraefikLine.is(written) ? TraefikLine.asRefund(written) : written;
     List<String> known = fields.has("refund") ? OF_REFUND : OF_WORK;
     for (Map.Entry<String, JsonNode> field : fields.properties()) {
       Rules.check(known.contains(field.getKey()), "a line may have only the fields " + known);

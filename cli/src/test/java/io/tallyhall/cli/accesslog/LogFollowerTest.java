@@ -394,6 +394,30 @@ class LogFollowerTest {
         .isEqualTo("{'op':'refund','workspace':'w','key':'k'}");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "'DownstreamStatus':429,'OriginStatus':0,'ServiceAddr':'a'|1",
+        "'DownstreamStatus':429,'OriginStatus':502,'ServiceAddr':'a'|1",
+        "'DownstreamStatus':429,'OriginStatus':429,'ServiceAddr':'a'|0",
+        "'DownstreamStatus':502,'OriginStatus':502,'ServiceAddr':'a'|0",
+        "'DownstreamStatus':0,'OriginStatus':0,'ServiceAddr':'a'|0",
+        "'DownstreamStatus':429,'ServiceAddr':'a'|0",
+        "'DownstreamStatus':429,'OriginStatus':0|0"
+      })
+  void traefiksLineRefundsOnlyWhatWasNeverSent(String outcome, int refunds) throws Exception {
+    String rest = "'request_Tallyhall-Workspace':'w','request_Tallyhall-Key':'k','msg':''";
+    append(
+        log, "{'time':'2027-01-10T01:02:03Z',%s,%s}\n".formatted(outcome, rest).replace('\'', '"'));
+
+    assertThat(catchUp()).isEqualTo(new LogFollower.Totals(refunds, 0, true));
+    assertThat(sent)
+        .map(call -> call.toString().replace('"', '\''))
+        .allMatch("{'op':'refund','workspace':'w','key':'k'}"::equals);
+  }
+
   @Test
   void aRepeatedIdDodgesNoBillAndARepeatedLineMakesNone() throws Exception {
     String first = line("same", "1800000000.001", "acme");

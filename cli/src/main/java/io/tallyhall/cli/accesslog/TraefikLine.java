@@ -1,0 +1,35 @@
+package io.tallyhall.cli.accesslog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+
+/** Traefik names the fields of its log itself. Its lines only ever ask for a refund. */
+final class TraefikLine {
+  private static final int TOO_MANY_REQUESTS = 429;
+
+  private TraefikLine() {}
+
+  static boolean is(JsonNode fields) {
+    return fields.has("DownstreamStatus");
+  }
+
+  /** The same as a line with {@code refund}, which is left out unless nothing was sent. */
+  static ObjectNode asRefund(JsonNode fields) {
+    ObjectNode line = JsonNodeFactory.instance.objectNode();
+    line.set("time", fields.get("time"));
+    line.set("workspace", fields.get("request_Tallyhall-Workspace"));
+    line.set("refund", wasNeverSent(fields) ? fields.get("request_Tallyhall-Key") : null);
+    return line;
+  }
+
+  /**
+   * Traefik tries a request again only if it has sent nothing, and deploy/gateways/traefik.yaml
+   * refuses that second try. So it has chosen a server, and its 429 is not that server's.
+   */
+  private static boolean wasNeverSent(JsonNode fields) {
+    return fields.has("ServiceAddr")
+        && fields.path("DownstreamStatus").asInt() == TOO_MANY_REQUESTS
+        && fields.path("OriginStatus").asInt(TOO_MANY_REQUESTS) != TOO_MANY_REQUESTS;
+  }
+}

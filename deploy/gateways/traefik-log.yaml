@@ -1,0 +1,19 @@
+# Add this to Traefik's static settings, and run `tallyhall bill-log` on the file. It refunds each
+# request that was charged and never reached the application. Further lines and fields do no harm.
+accessLog:
+  filePath: /var/log/traefik/tallyhall.log
+  format: json
+  filters:
+    statusCodes: ["429"]
+  fields:
+    defaultMode: drop
+    names:
+      StartUTC: keep
+      ServiceAddr: keep
+      OriginStatus: keep
+      DownstreamStatus: keep
+    headers:
+      defaultMode: drop
+      names:
+        Tallyhall-Workspace: keep
+        Tallyhall-Key: keep
