@@ -2,24 +2,34 @@ package io.tallyhall.range;
 
 import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.platform.Faults;
+import io.tallyhall.range.calls.HoldSweeper;
+import io.tallyhall.range.escrow.Escrow;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.storage.KeyRecords;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What an exception in a range's code costs. */
 class ContainmentTest {
+  private static final LimitSpec MONTHLY = LimitSpec.of("tokens", PeriodKind.MONTH);
+  private static final List<String> WORKSPACES = List.of("a", "b", "c", "d", "e", "f");
+
   private static final class Bug extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -156,12 +166,64 @@ class ContainmentTest {
   }
 
   @Test
+  void holdsThatCannotBeSweptKeepNoOtherWorkspacesHoldsOpen() {
+    Rig rig = containing(new Rig());
+    for (String workspace : WORKSPACES) {
+      rig.ask(new Request.PutLimit(workspace, "tokens", MONTHLY, 10, null, 0));
+      rig.ask(Request.Decide.reserve(workspace, "k", tokens(10), 1_000));
+    }
+    rig.skipTo(rig.millis() + 5_000);
+    LeaderTerm term = requireNonNull(rig.service.termAt(Position.MIN));
+    List<Position> unsweepable = new ArrayList<>();
+    Predicate<Position> throwsOnTheFirst =
+        hold -> {
+          if (unsweepable.isEmpty()) {
+            unsweepable.add(hold);
+            throw new Bug();
+          }
+          return false;
+        };
+
+    term.guard().runChore(new HoldSweeper(term, new Escrow(term), throwsOnTheFirst)::sweep);
+    rig.settle();
+
+    assertThat(term.ledger().holds().size()).isOne();
+    assertThat(term.overdue().mayBeMet(unsweepable.getFirst())).isTrue();
+  }
+
+  @Test
+  void alertsThatCannotBeSentNeverKeepOtherWorkspacesAlertsBack() {
+    Rig rig = containing(new Rig());
+    List<String> told = new ArrayList<>();
+    rig.receiver =
+        (alert, taken) -> {
+          if (alert.workspace().equals(SHOP)) {
+            throw new Bug();
+          }
+          told.add(alert.workspace());
+          taken.accept(true);
+        };
+    raiseAnAlert(rig, SHOP);
+    rig.pass(100_000);
+
+    WORKSPACES.forEach(workspace -> raiseAnAlert(rig, workspace));
+    rig.pass(2_000);
+
+    assertThat(told).containsAll(WORKSPACES);
+  }
+
+  @Test
   void anExceptionThatNoTestPlantedIsNotContained() {
     Rig rig = Rig.withLimit(100, 1);
 
     rig.service.attempt(new Faulty(charge("faulty", 1), false));
 
     assertThatThrownBy(rig::settle).isInstanceOf(Bug.class);
+  }
+
+  private static void raiseAnAlert(Rig rig, String workspace) {
+    rig.ask(new Request.PutLimit(workspace, "tokens", MONTHLY.withAlertAt(50), 10, null, 0));
+    rig.ask(Request.Decide.charge(workspace, "k", tokens(6)));
   }
 
   private static Request charge(String key, long amount) {

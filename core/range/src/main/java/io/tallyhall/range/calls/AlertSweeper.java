@@ -77,12 +77,16 @@ public final class AlertSweeper {
   private boolean visit(Account account) {
     looksLeft -= 1 + account.alerts().unsent().size();
     if (term.pipeline().owns(account.first())) {
-      if (AlertTimes.nextLookMs(account) <= term.time().nowMs() && looking.size() < MOST_COMMANDS) {
-        look(account);
-      }
-      send(account);
+      term.guard().runChoreOf(account.first(), () -> lookAndSend(account));
     }
     return looksLeft > 0;
+  }
+
+  private void lookAndSend(Account account) {
+    if (AlertTimes.nextLookMs(account) <= term.time().nowMs() && looking.size() < MOST_COMMANDS) {
+      look(account);
+    }
+    send(account);
   }
 
   /** It opens the next periods, so that even one without work is told as final. */

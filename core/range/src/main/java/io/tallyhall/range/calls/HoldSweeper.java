@@ -20,6 +20,7 @@ import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.OverdueHolds;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeTime;
+import io.tallyhall.range.leader.TermGuard;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,6 +53,7 @@ public final class HoldSweeper {
       Comparator.comparingLong(HoldTerms::expiresAtMs);
 
   private final ProposalPipeline pipeline;
+  private final TermGuard guard;
   private final OverdueHolds overdue;
   private final RangeTime time;
   private final LedgerState ledger;
@@ -85,6 +87,7 @@ public final class HoldSweeper {
   /** A hold whose commit or report is under way is left to it, since that may have come in time. */
   public HoldSweeper(LeaderTerm term, Escrow escrow, Predicate<Position> isCommitting) {
     pipeline = term.pipeline();
+    guard = term.guard();
     overdue = term.overdue();
     time = term.time();
     ledger = term.ledger();
@@ -122,13 +125,23 @@ public final class HoldSweeper {
 
   /** False once the log has as many as it may. */
   private boolean expire(Position position) {
+    forHold(position, () -> endIfIdle(position));
+    behind = expiring.size() >= node.expiringAtOnce();
+    return !behind;
+  }
+
+  private void forHold(Position position, Runnable work) {
+    if (!guard.runChoreOf(position, work)) {
+      skippedAny = true;
+    }
+  }
+
+  private void endIfIdle(Position position) {
     if (isCommitting.test(position) || escrow.isUndecided(position)) {
       skippedAny = true;
     } else {
       submitEnd(requireNonNull(ledger.holds().terms(position)));
     }
-    behind = expiring.size() >= node.expiringAtOnce();
-    return !behind;
   }
 
   private void submitEnd(HoldTerms hold) {
@@ -203,7 +216,7 @@ public final class HoldSweeper {
     for (HoldTerms hold : following) {
       Position position = hold.position();
       if (expiring.size() < node.expiringAtOnce() && advancing.contains(position.workspace())) {
-        review(hold);
+        forHold(position, () -> review(hold));
       }
     }
     following.clear();
@@ -214,11 +227,15 @@ public final class HoldSweeper {
   private void claimInOrder() {
     endingAtHome.sort(BY_EXPIRY);
     for (HoldTerms hold : endingAtHome) {
-      if (hasRoomForClaims() && beginEnd(hold)) {
-        claimEnd(ledger.accounts().get(hold.position(), hold.rank()), hold.position());
-      }
+      forHold(hold.position(), () -> claimIfThereIsRoom(hold));
     }
     endingAtHome.clear();
+  }
+
+  private void claimIfThereIsRoom(HoldTerms hold) {
+    if (hasRoomForClaims() && beginEnd(hold)) {
+      claimEnd(ledger.accounts().get(hold.position(), hold.rank()), hold.position());
+    }
   }
 
   /** Those that wait for earlier ends must leave room for other workspaces' holds. */

@@ -46,13 +46,14 @@ public final class AlertLine {
 
   public void send(Alert alert, Consumer<Boolean> taken) {
     Consumer<Runnable> guard = containment.forCall();
-    underWay++;
     receiver.send(
         alert,
         result -> {
           underWay--;
           guard.accept(() -> taken.accept(result));
         });
+    // Only now, since an alert on which the receiver throws would keep its place for good.
+    underWay++;
   }
 
   public void noteDropped(int alerts) {

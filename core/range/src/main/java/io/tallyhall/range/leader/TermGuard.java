@@ -34,6 +34,10 @@ public final class TermGuard {
 
   private final long begunMillis;
   private final Set<Position> failedAt = new HashSet<>();
+
+  /** By their hashes. The next leader tries their chores again. */
+  private final Set<Long> workspacesPutOff = new HashSet<>();
+
   private boolean hasFaulted;
   private boolean distrusted;
   private boolean ending;
@@ -83,6 +87,22 @@ public final class TermGuard {
     if (fault != null) {
       report("A range puts off work that is due", fault);
     }
+  }
+
+  /**
+   * For one workspace's part of a chore, so that the other workspaces still get theirs. Returns
+   * whether it has run and ended well.
+   */
+  public boolean runChoreOf(Position workspace, Runnable part) {
+    if (hasFaulted && workspacesPutOff.contains(workspace.workspace())) {
+      return false;
+    }
+    Throwable fault = distrusted ? null : attempt(null, part);
+    if (fault != null) {
+      workspacesPutOff.add(workspace.workspace());
+      report("A workspace's work that is due is put off", fault);
+    }
+    return fault == null && !distrusted;
   }
 
   /** As {@link #run(Runnable)}; false if the work did not end well. */

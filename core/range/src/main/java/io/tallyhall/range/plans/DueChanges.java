@@ -75,10 +75,15 @@ final class DueChanges {
 
   private void log(Account account) {
     Position slot = account.slot();
-    if (putOff.contains(slot) || !inFlight.add(slot)) {
-      return;
+    if (!putOff.contains(slot)
+        && inFlight.add(slot)
+        && !term.guard().runChoreOf(slot, () -> logNext(account))) {
+      ended(slot, false);
     }
+  }
 
+  private void logNext(Account account) {
+    Position slot = account.slot();
     if (account.unpurgedFrom() != null) {
       term.pipeline()
           .submit(
