@@ -1,7 +1,10 @@
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.CommandRows;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.HoldTerms;
 import io.tallyhall.range.leader.RangeAttempt;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
@@ -18,7 +21,8 @@ import java.util.List;
 /**
  * A Java agent that turns a release into one with bugs. The ledger throws after it has applied a
  * charge of the workspace "victim" under one of the agent's comma-separated keys, and a leader
- * throws instead of answering one under the key "no-answer".
+ * throws instead of answering one under the key "no-answer". With the key "unreadable", no stored
+ * state with that workspace can be read. The holds of the workspace "unswept" cannot be swept.
  */
 public final class PlantedBug implements ClassFileTransformer {
   private static final ClassDesc SELF = ClassDesc.of("PlantedBug");
@@ -49,12 +53,27 @@ public final class PlantedBug implements ClassFileTransformer {
     }
   }
 
+  public static void read(Object account) {
+    if (keys.contains("unreadable") && ((Account) account).name().equals("victim")) {
+      throw new IllegalStateException("planted in a stored state");
+    }
+  }
+
+  public static void sweeping(Object hold) {
+    if (((HoldTerms) hold).position().firstOfWorkspace().equals(Position.home("unswept"))) {
+      throw new IllegalStateException("planted in a sweep");
+    }
+  }
+
   @Override
   public byte[] transform(
       ClassLoader loader, String name, Class<?> old, ProtectionDomain domain, byte[] bytes) {
     return switch (name) {
       case "io/tallyhall/ledger/CommandRows" -> change(bytes, "applyNext", beforeReturn());
-      case "io/tallyhall/range/calls/KeyCalls" -> change(bytes, "answer", atStart());
+      case "io/tallyhall/range/calls/KeyCalls" -> change(bytes, "answer", atStart("answering"));
+      case "io/tallyhall/range/calls/HoldSweeper" ->
+          change(bytes, "submitEnd", atStart("sweeping"));
+      case "io/tallyhall/ledger/budget/AccountCodec" -> change(bytes, "read", withResult());
       case null, default -> null;
     };
   }
@@ -68,12 +87,21 @@ public final class PlantedBug implements ClassFileTransformer {
     };
   }
 
-  private static CodeTransform atStart() {
+  private static CodeTransform withResult() {
+    return (code, element) -> {
+      if (element instanceof ReturnInstruction) {
+        code.dup().invokestatic(SELF, "read", HOOK);
+      }
+      code.with(element);
+    };
+  }
+
+  private static CodeTransform atStart(String hook) {
     boolean[] planted = {false};
     return (code, element) -> {
       if (!planted[0]) {
         planted[0] = true;
-        code.aload(1).invokestatic(SELF, "answering", HOOK);
+        code.aload(1).invokestatic(SELF, hook, HOOK);
       }
       code.with(element);
     };

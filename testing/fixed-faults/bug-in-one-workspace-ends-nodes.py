@@ -20,6 +20,7 @@ from harness import (
     first_range,
     put,
     require,
+    settle,
     split,
     tallyhall,
     usage,
@@ -50,6 +51,17 @@ def start(i, keys=None):
 def kill(i):
     nodes.process[i].kill()
     nodes.process[i].wait()
+
+
+def restart_all(keys):
+    for i in range(3):
+        kill(i)
+        start(i, keys)
+    nodes.wait_ready()
+
+
+def open_holds(workspace):
+    return settle("GET", f"/v1/workspaces/{workspace}/holds")["holds"]
 
 
 def expect(what, holds, seen=""):
@@ -123,10 +135,7 @@ for first in range(0, 400_000, 1000):
         break
 expect("the shared log is still dropped", not before & log_files(), log_files())
 
-for i in range(3):
-    kill(i)
-    start(i, "everywhere")
-nodes.wait_ready()
+restart_all("everywhere")
 expect("restarted nodes stop only that range", len(stopped()) == 3 and others_are_served("again"))
 
 done = tallyhall("backup", SCRATCH / "backup", "--url", URL)
@@ -143,5 +152,33 @@ expect("one mended node goes on from the same entry", answer.get("replayed"), an
 expect("the others are rebuilt from it", eventually(lambda: not stopped(), 30), stopped())
 kill(2)
 start(2)
+expect("4 keys used 4", usage("victim")["used"] == 4, usage("victim"))
+
+nodes.wait_ready()
+require(charge("victim", "last")["status"] == "allowed", "the last charge failed")
+require(tallyhall("backup", SCRATCH / "backup", "--url", URL).returncode == 0, "no backup")
+restart_all("unreadable")
+expect(
+    "an unreadable state stops only its range", len(stopped()) == 3 and others_are_served("read")
+)
+for folder, words in (("backup", "a later copy"), ("first", "only a mended one")):
+    done = tallyhall("backup", SCRATCH / folder, "--url", URL)
+    said = done.stdout + done.stderr
+    expect(f"a backup beside it warns of {words}", done.returncode == 0 and words in said, said)
+    print(said)
+    done = tallyhall("restore", SCRATCH / folder, "--check")
+    expect("a mended release reads it", done.returncode == 0, done.stdout + done.stderr)
+
+restart_all("mended")
+shared = first_range("unswept")["id"]
+beside = [f"w{i}" for i in range(400) if first_range(f"w{i}")["id"] == shared]
+require(len(beside) > 1, "no workspaces share a range")
+for workspace in ("unswept", *beside):
+    put(workspace, 100)
+    batch("reserve", workspace, ["a", "b"], amounts={"t": 1}, ttl_ms=1000)
+swept = eventually(lambda: not any(open_holds(workspace) for workspace in beside), 20)
+require(open_holds("unswept"), "the agent let the holds be swept")
+expect("holds that cannot be swept keep no other workspace's open", swept)
+
 used = usage("victim")["used"]
-verdict(f"no node ended, and 4 keys used {used}", used != 4)
+verdict(f"no node ended, and 5 keys used {used}", used != 5)

@@ -215,13 +215,13 @@ final class BackupFolder {
    * never lets a run reach {@link #commit}.
    */
   void makeRoom(BackupManifest newest, long keepMs) throws IOException {
-    earlier = Generations.kept(earlier, newest.beganAtMs(), keepMs);
+    earlier = Generations.kept(earlier, newest.newestMs(), keepMs);
     keepOnly(newest, earlier);
   }
 
   /** Whether {@link #makeRoom} would drop any. */
   boolean keepsTooMany(BackupManifest newest, long keepMs) {
-    return !Generations.kept(earlier, newest.beganAtMs(), keepMs).equals(earlier);
+    return !Generations.kept(earlier, newest.newestMs(), keepMs).equals(earlier);
   }
 
   /** Returns the new file's name. {@code kind} is {@code image} or {@code records}. */
@@ -241,7 +241,7 @@ final class BackupFolder {
       earlier.add(Generation.of(name, before.get()));
     }
     PieceFile.write(disk, MANIFEST, JSON.writeValueAsBytes(manifest));
-    keepOnly(manifest, Generations.kept(earlier, manifest.beganAtMs(), keepMs));
+    keepOnly(manifest, Generations.kept(earlier, manifest.newestMs(), keepMs));
   }
 
   private static boolean isEarlierManifest(String name) {

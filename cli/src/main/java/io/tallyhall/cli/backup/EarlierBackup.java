@@ -31,6 +31,7 @@ final class EarlierBackup {
   private final List<Slice> sound = new ArrayList<>();
   private final List<Slice> damaged = new ArrayList<>();
   private final Set<String> damagedImages = new HashSet<>();
+  private long forgottenThroughMs;
 
   /** Empty until {@link #read}. In a salvage, its files may be the last copy of something. */
   EarlierBackup(BackupFolder folder, boolean salvage) {
@@ -49,6 +50,7 @@ final class EarlierBackup {
       ProgressLines progress,
       Consumer<String> out)
       throws IOException {
+    forgottenThroughMs = manifest.forgottenThroughMs();
     List<String> problems = new ArrayList<>();
     for (Part part : manifest.parts()) {
       parts.put(part.bounds().first(), part);
@@ -102,6 +104,10 @@ final class EarlierBackup {
           "%d of the folder's files are damaged (%s); what the cluster has of them is copied again"
               .formatted(problems.size(), problems.getFirst()));
     }
+  }
+
+  long forgottenThroughMs() {
+    return forgottenThroughMs;
   }
 
   boolean isSound() {

@@ -17,11 +17,18 @@ final class Generations {
    * after {@code newestMs}.
    *
    * @param manifest the name of that file
+   * @param takenAtMs by its newest range, since one that has stopped holds {@code beganAtMs} back
    */
-  record Generation(String manifest, long id, long beganAtMs, long newestMs, List<String> files) {
+  record Generation(
+      String manifest, long id, long beganAtMs, long takenAtMs, long newestMs, List<String> files) {
     static Generation of(String name, BackupManifest manifest) {
       return new Generation(
-          name, manifest.id(), manifest.beganAtMs(), manifest.endedAtMs(), manifest.files());
+          name,
+          manifest.id(),
+          manifest.beganAtMs(),
+          manifest.newestMs(),
+          manifest.endedAtMs(),
+          manifest.files());
     }
 
     Restore.Generation describe() {
@@ -31,7 +38,7 @@ final class Generations {
   }
 
   static final Comparator<Generation> OLDEST_FIRST =
-      Comparator.comparingLong(Generation::beganAtMs).thenComparingLong(Generation::newestMs);
+      Comparator.comparingLong(Generation::takenAtMs).thenComparingLong(Generation::newestMs);
 
   private Generations() {}
 
@@ -44,7 +51,7 @@ final class Generations {
     List<Generation> kept = new ArrayList<>();
     Set<Long> hours = new HashSet<>();
     for (Generation each : earlier) {
-      long hour = each.beganAtMs() / HOUR_MS;
+      long hour = each.takenAtMs() / HOUR_MS;
       boolean hourly = hour >= (nowMs - keepMs) / HOUR_MS && hours.add(hour);
       if (keepMs > 0 && (hourly || each.equals(earlier.getLast()))) {
         kept.add(each);

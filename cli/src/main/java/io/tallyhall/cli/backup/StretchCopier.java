@@ -12,6 +12,7 @@ import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.storage.records.RecordSpan;
 import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -122,8 +123,10 @@ final class StretchCopier {
       if (part.source() == Source.WHOLE && part.bounds().endsInASplitHome()) {
         Position home = part.bounds().last().firstOfWorkspace();
         try {
-          parts.set(
-              i, part.with(run.salvage() ? imageAt(home, 0) : map.retrying(n -> imageAt(home, n))));
+          LaterImage again = run.salvage() ? imageAt(home, 0) : map.retrying(n -> imageAt(home, n));
+          if (again.timeMs() >= part.timeMs()) {
+            parts.set(i, part.with(again));
+          }
         } catch (ClusterAccess.Unavailable e) {
           // A salvage keeps what it has.
           if (!run.salvage()) {
@@ -226,7 +229,13 @@ final class StretchCopier {
     } finally {
       run.slots().giveBack(node);
     }
-    if (copy.sourceLacksKeys() && !alone && doubted == null) {
+    Part old = earlier.partAt(first);
+    if (barrier.lacks() != null
+        && old != null
+        && old.bounds().covers(copy.bounds())
+        && old.timeMs() > copy.timeMs()) {
+      return keepEarlier(old.within(copy.bounds()), barrier.range());
+    } else if (copy.sourceLacksKeys() && !alone && doubted == null) {
       doubted = node;
       String problem = node + " lacks keys of the range at " + first + " that the folder has";
       run.out().accept(problem + ", so another replica is read");
@@ -247,6 +256,19 @@ final class StretchCopier {
         Source.WHOLE,
         knowsTerm ? new LogEntry(leader.info().lastTerm(), barrier.index()) : null,
         false);
+  }
+
+  /** A range that cannot read its stored state has only that of its last checkpoint to give. */
+  private Part keepEarlier(Part old, long range) throws IOException {
+    RecordSpan all = new RecordSpan(old.bounds(), 0, Long.MAX_VALUE);
+    records.addAll(earlier.spare(all));
+    records.addAll(earlier.damaged(all));
+    forgottenThroughMs = Math.max(forgottenThroughMs, earlier.forgottenThroughMs());
+    run.out()
+        .accept(
+            "warning: the folder has a later copy of range %d, as of %s, and keeps that"
+                .formatted(range, Instant.ofEpochMilli(old.timeMs())));
+    return old;
   }
 
   /** Its slot must be given back. */

@@ -74,7 +74,7 @@ class GenerationsTest {
     long nowMs = 0;
     for (int run = 0; run < 30 * 60 + 30; run++) {
       List<Generation> earlier = new ArrayList<>(kept);
-      earlier.add(new Generation("m" + run, run, nowMs, nowMs, List.of()));
+      earlier.add(new Generation("m" + run, run, nowMs, nowMs, nowMs, List.of()));
       nowMs += MINUTES.toMillis(1);
       kept = Generations.kept(earlier, nowMs, DAYS.toMillis(1));
     }
@@ -85,6 +85,18 @@ class GenerationsTest {
     assertThat(kept.getLast().beganAtMs()).isEqualTo(nowMs - MINUTES.toMillis(1));
     assertThat(Generations.kept(kept, nowMs + DAYS.toMillis(7), DAYS.toMillis(1)))
         .containsExactly(kept.getLast());
+  }
+
+  @Test
+  void eachHourKeepsItsBackupWhileARangeIsStopped() {
+    long stoppedAtMs = 0;
+    List<Generation> hourly = new ArrayList<>();
+    for (int hour = 0; hour < 10; hour++) {
+      long nowMs = HOURS.toMillis(hour);
+      hourly.add(new Generation("m" + hour, hour, stoppedAtMs, nowMs, nowMs, List.of()));
+    }
+
+    assertThat(Generations.kept(hourly, HOURS.toMillis(10), DAYS.toMillis(1))).isEqualTo(hourly);
   }
 
   @Test

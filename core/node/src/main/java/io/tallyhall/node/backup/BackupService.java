@@ -13,7 +13,6 @@ import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.cluster.Cluster;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.command.KeyRecord;
 import io.tallyhall.ledger.command.Outcome;
@@ -21,7 +20,6 @@ import io.tallyhall.ledger.command.RestoreItem;
 import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
-import io.tallyhall.range.RangeMachine;
 import io.tallyhall.range.RangeService;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
@@ -194,9 +192,8 @@ public final class BackupService {
 
   private @Nullable ReplicaStop stopOfLeaderAt(Position position) {
     for (ReplicaStop stop : host.stops()) {
-      if (host.stopOfLeader(stop.group()) != null
-          && host.machine(stop.group()) instanceof RangeMachine machine
-          && machine.ledger().state().bounds().contains(position)) {
+      ExportSource source = host.stopOfLeader(stop.group()) == null ? null : sourceOf(stop.group());
+      if (source != null && source.state().bounds().contains(position)) {
         return stop;
       }
     }
@@ -204,12 +201,19 @@ public final class BackupService {
   }
 
   private BackupReply lastGoodState(ReplicaStop stop) {
-    LedgerState ledger =
-        ((RangeMachine) requireNonNull(host.machine(stop.group()))).ledger().state();
+    ExportSource source = requireNonNull(sourceOf(stop.group()));
     String lacks =
         "range %d has stopped, since %s. The backup has it as of %s, and lacks that entry and all later ones"
-            .formatted(stop.group(), stop.describe(), Instant.ofEpochMilli(ledger.timeMs()));
+            .formatted(
+                stop.group(), stop.describe(), Instant.ofEpochMilli(source.state().timeMs()));
+    if (source.unread() != null) {
+      lacks += ". This release cannot read that state, so only a mended one can restore the backup";
+    }
     return new BackupReply.Barrier(stop.group(), stop.index() - 1, lacks);
+  }
+
+  private @Nullable ExportSource sourceOf(long range) {
+    return ExportSource.of(host, range, ranges.machines().version1());
   }
 
   private BackupReply holdMerges(Position position) {
@@ -226,12 +230,11 @@ public final class BackupService {
 
   private void open(BackupRequest.Open request, Consumer<BackupReply> reply) {
     close(request.export());
-    if (!(host.machine(request.range()) instanceof RangeMachine machine)
-        || !machine.ledger().state().bounds().contains(request.bounds().first())) {
+    ExportSource source = sourceOf(request.range());
+    if (source == null || !source.state().bounds().contains(request.bounds().first())) {
       reply.accept(new BackupReply.Failed(Status.MOVING, "this node has no such replica"));
       return;
     }
-    Ledger ledger = machine.ledger();
     ReplicaProgress log = host.progress(request.range());
     if (!request.bounds().contains(request.bounds().first())) {
       reply.accept(new BackupReply.Failed(Status.INVALID, "bounds must not end before they begin"));
@@ -240,7 +243,7 @@ public final class BackupService {
     } else if (!request.salvage() && requireNonNull(host.view(request.range())).mayBeFromATrial()) {
       // Such a folder has the barrier's index too, with other content.
       reply.accept(busy("this replica has yet to hear from its peers"));
-    } else if (ledger.state().restoreState().isLoading()) {
+    } else if (source.state().restoreState().isLoading()) {
       reply.accept(
           new BackupReply.Failed(Status.CONFLICT, "a restore into this cluster has not finished"));
     } else if (exports.size() == MAX_EXPORTS) {
@@ -248,11 +251,11 @@ public final class BackupService {
     } else {
       ReplicaExport export =
           new ReplicaExport(
-              request, ledger, requireNonNull(host.view(request.range())).mergedAt(), records);
+              request, source, requireNonNull(host.view(request.range())).mergedAt(), records);
       exports.put(request.export(), export);
       closeOnceIdle(request.export(), export);
       List<byte[]> tail = request.salvage() ? log.unapplied() : List.of();
-      export.open(ledger, tail, ranges.machines().version1(), environment, reply);
+      export.open(source, tail, ranges.machines().version1(), environment, reply);
     }
   }
 

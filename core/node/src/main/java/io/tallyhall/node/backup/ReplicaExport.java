@@ -13,6 +13,7 @@ import io.tallyhall.ledger.earlier.Version1;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.range.leader.StepBatch;
+import io.tallyhall.replication.StateMachine;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.records.ExportedRecords;
 import io.tallyhall.storage.records.RecordExport;
@@ -59,12 +60,13 @@ final class ReplicaExport {
   private long nextPage;
   private @Nullable Consumer<BackupReply> waiting;
 
-  ReplicaExport(BackupRequest.Open request, Ledger ledger, long mergedAt, RecordStore records) {
+  ReplicaExport(
+      BackupRequest.Open request, ExportSource source, long mergedAt, RecordStore records) {
     this.mergedAt = mergedAt;
     this.request = request;
     store = records;
-    bounds = ledger.state().bounds();
-    timeMs = ledger.state().timeMs();
+    bounds = source.state().bounds();
+    timeMs = source.state().timeMs();
     Position last = Collections.min(List.of(bounds.last(), request.bounds().last()));
     Bounds wanted = new Bounds(request.bounds().first(), last);
     stored = records.exportEnded(wanted, request.sinceMs(), timeMs);
@@ -77,14 +79,14 @@ final class ReplicaExport {
 
   /** Call it in the turn of the constructor. {@code tail} is applied to a copy of the ledger. */
   void open(
-      Ledger ledger,
+      ExportSource source,
       List<byte[]> tail,
       Version1 version1,
       Environment environment,
       Consumer<BackupReply> reply) {
     waiting = reply;
-    LedgerImage image = ledger.freeze();
-    long nextSinceMs = ledger.state().nextRecordsFromMs();
+    StateMachine.Image image = source.freeze();
+    long nextSinceMs = source.nextRecordsFromMs();
     environment.submitContained(
         Workers.Lane.FLUSH,
         "A range cannot be backed up",
@@ -135,7 +137,7 @@ final class ReplicaExport {
     reply(new BackupReply.Failed(Status.NOT_FOUND, "the export was closed"));
   }
 
-  private Encoded encode(LedgerImage image, List<byte[]> tail, Version1 version1) {
+  private Encoded encode(StateMachine.Image image, List<byte[]> tail, Version1 version1) {
     Queue<byte[]> pieces = new ArrayDeque<>();
     image.encode(pieces::add);
     return apply(pieces, tail, version1, null);

@@ -331,6 +331,13 @@ public final class ReplicaHost {
     return replica != null && replica.raft().leader() == host.self() ? replica.stop() : null;
   }
 
+  /** Null unless the group's replica here only keeps an image that this release cannot read. */
+  public @Nullable List<byte[]> unreadImage(long group) {
+    LocalReplica replica = replicas.get(group);
+    AppliedState state = replica == null ? null : replica.state();
+    return state == null ? null : state.unreadImage();
+  }
+
   /** Leaves out the directory. */
   public boolean anyRangeIsInTouch() {
     return replicas.any(each -> each.group() != Groups.DIRECTORY && each.raft().isInTouch());

@@ -61,6 +61,11 @@ public final class AppliedState {
     return machine instanceof StoppedMachine.Unread unread ? unread.cause() : null;
   }
 
+  /** Null likewise. */
+  public @Nullable List<byte[]> unreadImage() {
+    return machine instanceof StoppedMachine.Unread unread ? unread.image() : null;
+  }
+
   /** Returns the children that the entry makes: none unless it is a split. */
   public List<Child> apply(Entry entry, @Nullable Object proposal) {
     if (Terms.followsALoss(entry.term())) {
