@@ -4,6 +4,7 @@ import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhall.platform.Workers;
 import java.io.IOException;
 import java.util.List;
 import java.util.TreeSet;
@@ -93,6 +94,24 @@ class StoppedReplicaTest {
     cluster.assertComplete(node);
   }
 
+  /** Each snapshot comes sooner than the last good state, which takes longer as the log grows. */
+  @Test
+  void aNodeWhoseReplicaThrowsAfterEachSnapshotStillDropsItsLog() throws IOException {
+    cluster.split(RANGE, OTHERS);
+    TestNode faulty = cluster.node(3);
+    faulty.poison = key -> key < OTHERS;
+    faulty.lastGoodStateMillis = 1_000;
+
+    for (long key = 1; key < OTHERS; key++) {
+      cluster.add(key, key + 1);
+      cluster.add(OTHERS + 5 * key, OTHERS + 5 * key + 5);
+    }
+
+    assertThat(logBytes(faulty)).isLessThan(3 * logBytes(cluster.node(1)));
+    faulty.poison = _ -> false;
+    cluster.assertFoundersComplete();
+  }
+
   @Test
   void aChildRegainsItsStateFromItsParentsLog() {
     cluster.add(OTHERS + 1, OTHERS + 3);
@@ -137,6 +156,30 @@ class StoppedReplicaTest {
 
     cluster.founders().forEach(this::mend);
     cluster.add(OTHERS + 5, OTHERS + 10);
+    cluster.assertFoundersComplete();
+  }
+
+  /** The merge would drop their logs, and leave the leader with the only copy of a key. */
+  @Test
+  void aRangeIsNotAbsorbedWhileItsFollowersAreStopped() {
+    long right = cluster.split(RANGE, OTHERS);
+    cluster.add(1, 2);
+    cluster.add(OTHERS, OTHERS + 1);
+    TestNode leader = cluster.serving(right).orElseThrow();
+    List<TestNode> followers = cluster.founders().stream().filter(n -> n.id != leader.id).toList();
+    for (TestNode follower : followers) {
+      follower.poison = key -> key == OTHERS + POISON;
+      follower.stalledLanes.add(Workers.Lane.EXPORT);
+    }
+    cluster.add(OTHERS + POISON, OTHERS + POISON + 1);
+    cluster.lead(RANGE, host -> host.merges().seal(RANGE, right));
+    cluster.run(1_000);
+    assertThat(followers).allMatch(follower -> !follower.host().stops().isEmpty());
+
+    assertThat(leader.host().merges().absorb(RANGE, right)).isFalse();
+
+    followers.forEach(follower -> follower.stalledLanes.clear());
+    cluster.lead(RANGE, host -> host.merges().absorb(RANGE, right));
     cluster.assertFoundersComplete();
   }
 

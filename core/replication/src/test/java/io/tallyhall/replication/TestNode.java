@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ final class TestNode implements Peers, ReplicaListener {
   /** The keys at which its release throws. */
   LongPredicate poison = _ -> false;
 
+  /** How long a stopped replica's last good state takes to read, beside the other workers. */
+  long lastGoodStateMillis;
+
   boolean besideEarlierRelease;
 
   /** It takes no turns, and its clocks stand still. */
@@ -66,7 +70,8 @@ final class TestNode implements Peers, ReplicaListener {
   void start() {
     try {
       var past = new PastRuns(!machine.disk().list().isEmpty(), false, false);
-      Environment environment = machine.environment().withFaults(TestNode::containPoison);
+      Environment environment =
+          machine.environment().withFaults(TestNode::containPoison).withWorkers(this::submit);
       records =
           RecordStore.open(environment, StorageSettings.TINY, machine.clock(), () -> 86_400_000);
       var maker = new Tally.Maker(records, key -> poison.test(key));
@@ -85,6 +90,21 @@ final class TestNode implements Peers, ReplicaListener {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private <T extends @Nullable Object> void submit(
+      Workers.Lane lane, Workers.Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
+    Runnable submit = () -> machine.workers().submit(lane, job, done, failed);
+    if (lastGoodStateMillis > 0 && isCalledBy("SpoiledStates")) {
+      machine.environment().timers().after(lastGoodStateMillis, submit);
+    } else {
+      submit.run();
+    }
+  }
+
+  private static boolean isCalledBy(String className) {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().endsWith(className)));
   }
 
   private static void containPoison(String effect, Throwable cause) {

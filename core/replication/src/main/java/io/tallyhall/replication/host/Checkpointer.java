@@ -41,6 +41,7 @@ public final class Checkpointer {
   private final LoggedLives lives;
   private final SnapshotFiles snapshotFiles;
   private final SpoiledStates spoiled;
+  private boolean heldUp;
   private long dueAtBytes;
   private long fastUntilNanos;
   private long oldDataReplaced;
@@ -78,19 +79,29 @@ public final class Checkpointer {
     return logHasGap;
   }
 
+  /**
+   * If so, stopped replicas must take no snapshot, unless the disk fails to give their states. One
+   * that stopped again after each would put the checkpoint off for good.
+   */
+  boolean awaitsLastGoodStates() {
+    return heldUp && !spoiled.haveFailed();
+  }
+
   public void tick() {
+    if (busy) {
+      return;
+    }
     long grown = host.replicaLog().bytesWritten() + snapshotFiles.bytesInUse();
     long now = host.environment().clock().nanos();
     long usual = host.settings().checkpointBytes();
     long due = dueAtBytes + (now < fastUntilNanos ? MOST_EXTRA_INTERVALS * usual : 0);
-    if (!busy && spoiled.exist()) {
+    boolean isDue =
+        grown >= due || filesVanished || wouldFreeNeededDisk() || oldDataRead() > oldDataReplaced;
+    heldUp = isDue && spoiled.exist();
+    if (spoiled.exist()) {
       busy = true;
       spoiled.replace(() -> busy = false);
-    } else if (!busy
-        && (grown >= due
-            || filesVanished
-            || wouldFreeNeededDisk()
-            || oldDataRead() > oldDataReplaced)) {
+    } else if (isDue) {
       fastUntilNanos = now + TimeUnit.MILLISECONDS.toNanos(usual / FAST_BYTES_PER_MILLI);
       begin();
     }

@@ -86,8 +86,8 @@ public final class Merges {
   }
 
   /**
-   * Waits until every voter has the seal. Then any quorum that commits the merge has all the keys
-   * that come with it.
+   * Waits until every voter has the seal, and none says that it has stopped. Then any quorum that
+   * commits the merge has all the keys that come with it.
    */
   public boolean absorb(long leftGroup, long rightGroup) {
     LocalReplica left = replicas.get(leftGroup);
@@ -96,6 +96,7 @@ public final class Merges {
         || right == null
         || !left.reshaping().mayBegin()
         || right.isStopped()
+        || right.raft().membership().voters().stream().anyMatch(right::isStoppedOn)
         || !sealFor(left).equals(right.seal())
         || !right.raft().membership().voters().stream().allMatch(right.raft()::hasWholeLog)
         || !stateOf(left).machine().mayAbsorb(stateOf(right).machine())) {

@@ -108,7 +108,9 @@ public final class ReplicaHost {
     mends = new MendSource(host, replicas);
     sender = new SnapshotSender(host, replicas);
     orders = new SnapshotOrders(host, replicas, requests, sender);
-    receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair, memory);
+    receiver =
+        new SnapshotReceiver(
+            host, replicas, snapshotFiles, repair, memory, checkpointer::awaitsLastGoodStates);
     maintenance = new ReplicaMaintenance(host, replicas, repair, handovers);
     vouches = new VouchHandler(host, replicas, replay.testimony().promises());
     merges = new Merges(host, replicas);

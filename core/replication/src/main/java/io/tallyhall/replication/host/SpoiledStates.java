@@ -43,6 +43,11 @@ final class SpoiledStates {
     return !spoiled().isEmpty();
   }
 
+  /** Whether the last try has. */
+  boolean haveFailed() {
+    return failures > 0;
+  }
+
   /** Makes one try. No checkpoint may be under way until {@code done} has run. */
   void replace(Runnable done) {
     Map<Long, Long> lastApplied = new HashMap<>();

@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
   private final SnapshotFiles files;
   private final RecordRepair repair;
   private final StateMemory memory;
+  private final BooleanSupplier stoppedMustWait;
   private final Map<Long, IncomingSnapshot> byGroup = new LinkedHashMap<>();
 
   /** By group: records have been imported through this entry, though its state has not come. */
@@ -59,12 +61,14 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
       ReplicaRegistry replicas,
       SnapshotFiles files,
       RecordRepair repair,
-      StateMemory memory) {
+      StateMemory memory,
+      BooleanSupplier stoppedMustWait) {
     this.host = host;
     this.replicas = replicas;
     this.files = files;
     this.repair = repair;
     this.memory = memory;
+    this.stoppedMustWait = stoppedMustWait;
   }
 
   public void receive(long from, SnapshotMessage chunk) {
@@ -117,8 +121,10 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     }
     // A leader makes one attempt at a time, so it has given up the one before.
     closeIf((group, _) -> group == offer.group());
+    LocalReplica replica = requireNonNull(replicas.get(offer.group()));
     if (byGroup.size() >= host.settings().snapshotPlaces(offer.isUrgent())
-        || !host.room().takesCopy(requireNonNull(replicas.get(offer.group())))) {
+        || (replica.isStopped() && stoppedMustWait.getAsBoolean())
+        || !host.room().takesCopy(replica)) {
       return null;
     }
     IncomingSnapshot snapshot = new IncomingSnapshot(host, files, this, from, offer);
