@@ -17,8 +17,10 @@ import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A split workspace sends the alerts of an unsplit one, however soon its limit rises. */
 class AlertsBeforeARaiseTest {
@@ -31,7 +33,8 @@ class AlertsBeforeARaiseTest {
     REFUND,
     PLAN,
     APPLIED_PLAN,
-    WAITING_PLAN
+    WAITING_PLAN,
+    DELETE_AND_PUT
   }
 
   @ParameterizedTest
@@ -45,8 +48,21 @@ class AlertsBeforeARaiseTest {
         .containsExactlyElementsOf(unsplit.stream().map(Alert::id).toList());
   }
 
-  private static List<Alert> alertsOf(Raise raise, int ways) {
+  @Test
+  @ExpectedToFail("The workspace decides nothing until the change is made, so it goes on uncounted")
+  void soIsOneBeforeAWaitingChangeWhileARangeIsAway() {
     List<Alert> received = new ArrayList<>();
+    Rig rig = rigBefore(Raise.WAITING_PLAN, 4, received);
+    rig.charge(rig.keyIn(1), 900);
+    rig.ranges.get(1).frozen = true;
+    rig.passWithoutRest(20_000);
+    rig.ranges.get(1).frozen = false;
+    rig.pass(9_500);
+
+    assertThat(received).extracting(Alert::percent).containsExactly(80);
+  }
+
+  private static Rig rigBefore(Raise raise, int ways, List<Alert> received) {
     Rig rig = new Rig();
     rig.receiver = (alert, taken) -> taken.accept(received.add(alert));
     rig.ask(PlanChange.put(plan("small", 1_000), false, 0));
@@ -60,6 +76,12 @@ class AlertsBeforeARaiseTest {
       PlansTest.decided(rig, new WorkspaceChange(SHOP, put, ChangeTerms.of(0)));
     }
     rig.pass(20_000);
+    return rig;
+  }
+
+  private static List<Alert> alertsOf(Raise raise, int ways) {
+    List<Alert> received = new ArrayList<>();
+    Rig rig = rigBefore(raise, ways, received);
     String key = rig.keyIn(ways - 1);
     assertThat(rig.charge(key, 900).status()).isEqualTo(Status.ALLOWED);
     switch (raise) {
@@ -70,6 +92,10 @@ class AlertsBeforeARaiseTest {
       case APPLIED_PLAN -> {
         rig.ask(PlanChange.put(plan("small", 2_000), false, 1));
         rig.ask(PlanChange.apply("small", 2));
+      }
+      case DELETE_AND_PUT -> {
+        rig.ask(new Request.DeleteLimit(SHOP, "tokens", null, 0));
+        rig.ask(new Request.PutLimit(SHOP, "tokens", SPEC, 2_000, null, 0));
       }
       case WAITING_PLAN -> {}
     }

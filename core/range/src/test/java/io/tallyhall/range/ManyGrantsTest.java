@@ -10,10 +10,20 @@ import io.tallyhall.api.Status;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds from before the last of many grants expire. Bytes allocated stand in for time here. */
+@ParameterizedClass
+@ValueSource(ints = {7, 8})
 class ManyGrantsTest {
   private static final int HOLDS = 600;
+
+  private final int format;
+
+  ManyGrantsTest(int format) {
+    this.format = format;
+  }
 
   @Test
   void anEndCostsLittleMoreBesideAThousandGrantsThanBesideTen() {
@@ -30,7 +40,11 @@ class ManyGrantsTest {
       assertThat(before - openHolds(rig)).isLessThan(HOLDS / 4);
     }
 
-    assertThat(openHolds(rig)).as("without a further sweep").isZero();
+    if (format == 8) {
+      // The ends that an entry has put off wait for a later sweep.
+      rig.pass(100);
+    }
+    assertThat(openHolds(rig)).isZero();
     rig.assertSound();
   }
 
@@ -54,7 +68,7 @@ class ManyGrantsTest {
     assertThat(openHolds(rig)).isZero();
   }
 
-  private static Rig rigWithExpiredHolds(int grants) {
+  private Rig rigWithExpiredHolds(int grants) {
     return closeSpanAndExpireHolds(rigWithHolds(grants));
   }
 
@@ -65,8 +79,8 @@ class ManyGrantsTest {
     return rig;
   }
 
-  private static Rig rigWithHolds(int grants) {
-    Rig rig = new Rig(7, 2_000);
+  private Rig rigWithHolds(int grants) {
+    Rig rig = new Rig(format, 2_000);
     rig.put("tokens", 0);
     for (int i = 0; i < grants; i++) {
       rig.ask(new Request.Grant(SHOP, "tokens", "grant" + i, 1_000, null));

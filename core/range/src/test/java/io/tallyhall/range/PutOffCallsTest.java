@@ -9,6 +9,7 @@ import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -108,6 +109,24 @@ class PutOffCallsTest {
 
     assertThat(PlansTest.decided(rig, Decide.charge(SHOP, "c", tokens(100 * released + 5 * HOLDS))))
         .isInstanceOf(Answer.Allowed.class);
+  }
+
+  @Test
+  void norIsWhatExpiredHoldsHave() {
+    rig.skipTo(rig.millis() + TTL_MS + 2_000);
+
+    List<Status> answers = new ArrayList<>();
+    for (int i = 0; i < 5_000 && !answers.contains(Status.ALLOWED); i++) {
+      List<Answer> answer = rig.send(Decide.charge(SHOP, "all", tokens(105 * HOLDS)));
+      while (answer.isEmpty()) {
+        rig.passWithoutRest(1);
+      }
+      answers.add(answer.getFirst().status());
+      rig.passWithoutRest(1);
+    }
+
+    assertThat(answers).endsWith(Status.ALLOWED).doesNotContain(Status.DENIED);
+    assertRow(105L * HOLDS, 0);
   }
 
   private List<List<Answer>> sendAll(IntFunction<Request> call) {
