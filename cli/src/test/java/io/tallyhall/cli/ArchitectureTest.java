@@ -115,6 +115,40 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyTheDecodingOfEntriesAndImagesKnowsEarlierFormats() {
+    String earlier = Version1.class.getPackageName();
+    assertThat(
+            CLASSES.getPackage(earlier).getClassDependenciesToThisPackage().stream()
+                .map(dependency -> dependency.getOriginClass().getName())
+                .map(name -> name.replaceAll(".*\\.|\\$.*", "")))
+        .containsOnly(
+            // These make a ledger, or decode an entry or an image for one.
+            "Ledger",
+            "LedgerImage",
+            "LedgerMerge",
+            "StepBatch",
+            "RangeMachine",
+            "ReplicaExport",
+            "ImageMerger",
+            // These give version 1 the node's calendar.
+            "NodeCalendar",
+            "RangeMachines");
+  }
+
+  @Test
+  void todaysRulesAskForNoFormatBefore8() {
+    List<String> checks = List.of("isUpgraded", "usesFormat6", "usesFormat7", "entryVersion");
+    noClasses()
+        .that()
+        .resideInAPackage("io.tallyhall.ledger.rules")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "it tells earlier formats apart", access -> checks.contains(access.getName())))
+        .check(CLASSES);
+  }
+
+  @Test
   void modulesFormNoCycle() {
     slices().matching("io.tallyhall.(*)..").should().beFreeOfCycles().check(CLASSES);
   }

@@ -6,6 +6,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.command.RecordSink;
+import io.tallyhall.ledger.earlier.Editions;
 import io.tallyhall.ledger.earlier.Version1;
 import io.tallyhall.ledger.rules.AlertRules;
 import io.tallyhall.ledger.state.ImageItem;
@@ -75,7 +76,7 @@ public final class LedgerImage {
   /** {@code version1} is used only for an image of that version. */
   public static Ledger restore(
       Bounds bounds, RecordSink records, Version1 version1, Iterator<byte[]> pieces) {
-    LedgerState ledger = new LedgerState(bounds, records);
+    LedgerState ledger = new LedgerState(bounds, records, Editions::of);
     join(ledger, bounds, version1, pieces);
     return new Ledger(ledger);
   }

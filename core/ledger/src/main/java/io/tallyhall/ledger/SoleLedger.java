@@ -39,6 +39,7 @@ import io.tallyhall.ledger.rules.CalendarWalk;
 import io.tallyhall.ledger.rules.Effects;
 import io.tallyhall.ledger.rules.LimitEditor;
 import io.tallyhall.ledger.rules.LoneJudge;
+import io.tallyhall.ledger.rules.Rulebook;
 import io.tallyhall.ledger.rules.WalletChanges;
 import io.tallyhall.ledger.state.AlertTimes;
 import java.util.List;
@@ -237,7 +238,7 @@ public final class SoleLedger {
         .forEach(name -> prepare(name, it -> it.prepare(name).isReady()));
     edit(
         editor -> {
-          editor.account().caps().endCredit(ledger.state().timeMs());
+          Rulebook.of(ledger.state()).oldCredit().endAll(editor.account(), ledger.state().timeMs());
           wallets.endAllCredit();
         });
   }
@@ -261,8 +262,8 @@ public final class SoleLedger {
 
   private void edit(Consumer<LimitEditor> change) {
     Account account = ledger.state().accounts().edit(account());
-    ResizeRule rule = ledger.state().usesFormat6() ? ResizeRule.CUT_FALLS : ResizeRule.CUT_STOPS;
-    change.accept(new LimitEditor(ledger.state(), account, rule));
+    Rulebook rules = Rulebook.of(ledger.state());
+    change.accept(rules.limitEditor(ledger.state(), account, rules.resizeRule()));
     ledger.state().accounts().measure(account);
     AlertRules.review(ledger.state(), account);
   }

@@ -158,7 +158,7 @@ public record AlertWatch(
   }
 
   /** With the period's limit as that version of the limit set has it. */
-  public AlertWatch withCap(long newCap, long version, boolean usesFormat7) {
+  public AlertWatch withCap(long newCap, long version, boolean numbersDenialsApart) {
     if (newCap <= cap) {
       return new AlertWatch(
           budget, lookAtMs, toldPercent, newCap, roseIn, denialsFrom, rearmings, history);
@@ -173,7 +173,7 @@ public record AlertWatch(
             Math.min(denialsFrom, version),
             rearmings,
             history);
-    return denialsFrom == DISARMED ? risen.rearmedForDenials(usesFormat7) : risen;
+    return denialsFrom == DISARMED ? risen.rearmedForDenials(numbersDenialsApart) : risen;
   }
 
   public AlertWatch withToldPercent(int percent) {
@@ -189,14 +189,14 @@ public record AlertWatch(
   }
 
   /** A census may bring word of a denial only after the limit has risen again. */
-  public AlertWatch afterDenialIn(long version, boolean usesFormat7) {
+  public AlertWatch afterDenialIn(long version, boolean numbersDenialsApart) {
     return version < roseIn
-        ? rearmedForDenials(usesFormat7)
+        ? rearmedForDenials(numbersDenialsApart)
         : new AlertWatch(budget, lookAtMs, toldPercent, cap, roseIn, DISARMED, rearmings, history);
   }
 
-  private AlertWatch rearmedForDenials(boolean usesFormat7) {
-    int apart = usesFormat7 ? 1 : 0;
+  private AlertWatch rearmedForDenials(boolean numbersDenialsApart) {
+    int apart = numbersDenialsApart ? 1 : 0;
     return new AlertWatch(
         budget,
         lookAtMs,

@@ -92,37 +92,10 @@ public record Caps(Account account) {
     account.settleIfAlone();
   }
 
-  /** For a limit that is deleted. Only its periods that are over still roll over. */
-  public void stopRollover(Limit limit, long nowMs) {
-    for (CreditPools.Place place : account.credits().of(limit.name())) {
-      Rollover rest =
-          place.allotment().period().endMs() <= nowMs
-              ? place.credits().rollover().withoutGap()
-              : Rollover.NONE;
-      adjust(place.budget(), place.allotment().pool().with(place.credits().with(rest)));
-    }
-  }
-
   /** Notes what that much usage has spent of the budget's grants. No cap changes. */
   public void book(Budget budget, long used) {
     if (account.has(budget)) {
       account.touch(budget.limit(), budget.periodStartMs()).book(used);
-    }
-  }
-
-  /** Makes all credit expire now. */
-  public void endCredit(long nowMs) {
-    for (CreditPools.Place place : account.credits().all()) {
-      adjust(
-          place.budget(),
-          place
-              .allotment()
-              .pool()
-              .with(
-                  place
-                      .credits()
-                      .changing(credit -> credit.expiringBy(nowMs))
-                      .with(Rollover.NONE)));
     }
   }
 
@@ -141,23 +114,6 @@ public record Caps(Account account) {
         .filter(limit -> account.hasPeriod(limit.id(), nowMs))
         .map(limit -> account.budgetAt(limit.id(), nowMs))
         .toList();
-  }
-
-  /**
-   * Before cluster format 7: takes what is used and held of the old limit off its successor's
-   * current period. What the old one had taken over from that same period is counted there already.
-   * Home must know the usage of both.
-   */
-  public void takeOver(Budget old, Budget successor) {
-    Allotment from = account.peek(old);
-    Allotment to = account.peek(successor);
-    long takenOver =
-        Adjustments.takenOver(
-            from.takenOfSize(),
-            from.pool().adjustments().takenOver(),
-            to.takenOfSize(),
-            to.pool().adjustments().takenOver());
-    adjust(successor, to.pool().with(to.pool().adjustments().takingOver(takenOver)));
   }
 
   /** The budgets of which holders may have something free that a cut wants. */

@@ -47,11 +47,11 @@ public record Credit(
     return new Credit(key, amount, expiresAtMs, grantedInMs, share, BEING_TAKEN_BACK);
   }
 
-  Credit withShare(long newShare) {
+  public Credit withShare(long newShare) {
     return new Credit(key, amount, expiresAtMs, grantedInMs, newShare, takenBack);
   }
 
-  Credit expiringBy(long timeMs) {
+  public Credit expiringBy(long timeMs) {
     return new Credit(key, amount, Math.min(expiresAtMs, timeMs), grantedInMs, share, takenBack);
   }
 

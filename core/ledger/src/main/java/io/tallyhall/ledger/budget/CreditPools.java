@@ -218,7 +218,7 @@ public record CreditPools(Account account) {
         && isAwaited(live.id(), account.preview(live.id(), nowMs).period());
   }
 
-  boolean isAwaitedFromOthers(Place current, Place except) {
+  public boolean isAwaitedFromOthers(Place current, Place except) {
     return sources(current.limit.id(), current.allotment.period())
         .anyMatch(place -> !place.budget().equals(except.budget()) && mayHaveSpare(place));
   }

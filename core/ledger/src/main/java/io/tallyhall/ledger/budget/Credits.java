@@ -61,11 +61,11 @@ public record Credits(
     return movedAtMs != 0 && !lent.parts().isEmpty();
   }
 
-  long mostToCallBack() {
+  public long mostToCallBack() {
     return isLending() ? lent.sum() : 0;
   }
 
-  Credits movedAt(long timeMs) {
+  public Credits movedAt(long timeMs) {
     return new Credits(entries, spent, handedOnInRound, rollover, booked, lent, timeMs);
   }
 
@@ -73,7 +73,7 @@ public record Credits(
     return new Credits(others, nowSpent, round, rest, booked, lent, movedAtMs);
   }
 
-  Credits with(KeyedAmounts nowBooked, KeyedAmounts nowLent) {
+  public Credits with(KeyedAmounts nowBooked, KeyedAmounts nowLent) {
     return new Credits(entries, spent, handedOnInRound, rollover, nowBooked, nowLent, movedAtMs);
   }
 
@@ -86,11 +86,11 @@ public record Credits(
     return copy(entries, spent, -1, rollover);
   }
 
-  long rolledOver() {
+  public long rolledOver() {
     return entries.stream().filter(Credit::isRollover).mapToLong(Credit::share).sum();
   }
 
-  Credits withRolledOver(long balance) {
+  public Credits withRolledOver(long balance) {
     return copy(
             entries.stream().filter(it -> !it.key().equals(Credit.ROLLOVER_KEY)).toList(),
             spent,
@@ -139,7 +139,7 @@ public record Credits(
     return after;
   }
 
-  Credits after(List<Credit> older) {
+  public Credits after(List<Credit> older) {
     return copy(older, spent, -1, rollover).plus(entries);
   }
 
@@ -167,7 +167,7 @@ public record Credits(
   }
 
   /** What an old period keeps when it hands on {@link #leftAfter} the same amount. */
-  Credits keeping(long beyond, boolean forGood, long round, Rollover rest) {
+  public Credits keeping(long beyond, boolean forGood, long round, Rollover rest) {
     List<Credit> left = leftAfter(beyond);
     Credits kept =
         copy(
@@ -202,7 +202,7 @@ public record Credits(
     return changing(credit -> credit.key().equals(key) ? credit.asTakenBack(unspent) : credit);
   }
 
-  Credits changing(UnaryOperator<Credit> change) {
+  public Credits changing(UnaryOperator<Credit> change) {
     return copy(entries.stream().map(change).toList(), spent, handedOnInRound, rollover);
   }
 

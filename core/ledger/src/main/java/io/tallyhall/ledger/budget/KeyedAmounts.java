@@ -18,7 +18,7 @@ public record KeyedAmounts(List<Part> parts) {
   public record Part(String key, long amount) {}
 
   /** With the shares of those, each combined with what is here under its key. */
-  KeyedAmounts with(List<Credit> more, BinaryOperator<Long> combine) {
+  public KeyedAmounts with(List<Credit> more, BinaryOperator<Long> combine) {
     Map<String, Long> byKey = toMap();
     more.stream()
         .filter(it -> it.share() != 0)
@@ -37,7 +37,7 @@ public record KeyedAmounts(List<Part> parts) {
         .reduce(0, (sum, more) -> Math.min(sum + more, Rules.MAX_AMOUNT));
   }
 
-  Map<String, Long> toMap() {
+  public Map<String, Long> toMap() {
     Map<String, Long> byKey = new LinkedHashMap<>();
     parts.forEach(part -> byKey.put(part.key, part.amount));
     return byKey;

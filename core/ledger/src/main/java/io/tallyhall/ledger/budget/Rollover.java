@@ -19,7 +19,7 @@ public record Rollover(long upTo, boolean withGap) {
     return upTo == 0 ? NONE : new Rollover(upTo, true);
   }
 
-  Rollover withoutGap() {
+  public Rollover withoutGap() {
     return new Rollover(upTo, false);
   }
 

@@ -51,7 +51,7 @@ public record Spending(Pool pool, Period period, long used) {
         .toList();
   }
 
-  long unspentSize() {
+  public long unspentSize() {
     Adjustments adjusted = pool.adjustments();
     long size = Math.max(0, pool.size() - adjusted.takenOver());
     // Not their sum: a refund may be of the work that ended credit paid, which must not roll over.

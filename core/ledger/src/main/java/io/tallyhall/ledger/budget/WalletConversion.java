@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * move of credit may be under way.
  */
 record WalletConversion(Account home, long nowMs) {
-  /** The key under which a {@link CreditCarryover} notes the size that it has rolled over. */
+  /** The key under which cluster format 6 noted the size that a period has rolled over. */
   private static final String OWN_SIZE = "";
 
   /** Who pays for some usage of one pool. The size pays for all that nothing else covers. */

@@ -361,9 +361,7 @@ public sealed interface Command {
   /** Home learns from a census that the holders' overage comes to at least {@code overage}. */
   record Owe(Position home, String workspace, Units overage) implements OfEscrow {}
 
-  /**
-   * Sets what {@code Format7Overruns} keeps room for. This release only logs that there is none.
-   */
+  /** Sets what cluster format 7 kept room for. This release only logs that there is none. */
   record Expect(Position home, String workspace, Overruns overruns) implements OfEscrow {}
 
   /** The debit of a transfer: up to {@code units}, as far as they are free. */

@@ -21,7 +21,6 @@ import io.tallyhall.ledger.command.PlanCommand;
 import io.tallyhall.ledger.command.PurgeCommand;
 import io.tallyhall.ledger.command.WalletCommand;
 import io.tallyhall.ledger.command.WorkspaceCommand;
-import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.Debts;
@@ -109,14 +108,15 @@ final class AccountRules {
             () ->
                 account.changeDueAtMs() <= ledger.timeMs()
                     ? Outcome.Plain.SHORT
-                    : new LimitChanges(ledger, account, change).apply());
+                    : rules().limitChanges(ledger, account, change).apply());
       }
       case WorkspaceCommand change -> {
         long atMs =
             change.cause() == WorkspaceCommand.Cause.DUE
                 ? account.changeDueAtMs()
                 : ledger.timeMs();
-        return inOrder(account, atMs, () -> new WorkspaceChanges(ledger, account, change).apply());
+        return inOrder(
+            account, atMs, () -> rules().workspaceChanges(ledger, account, change).apply());
       }
       case PlanCommand.Asked(PlanChange asked) -> {
         return requireNonNull(
@@ -126,7 +126,7 @@ final class AccountRules {
         return new WalletChanges(ledger, account).apply(ofWallets);
       }
       case CreditCommand credit -> {
-        return new CreditChanges(ledger, account, credit).apply();
+        return rules().oldCredit().settle(ledger, account, credit);
       }
       case AlertCommand.Look look ->
           AlertRules.review(ledger, account, look.counts(), look.limitSetVersion());
@@ -151,9 +151,7 @@ final class AccountRules {
       }
       case Command.Adopt adopt -> {
         Account holder = accounts.edit(account);
-        if (ledger.usesFormat6()) {
-          holder.noteLag(adopt.limitSet(), ledger.timeMs(), ChangeRule.of(ledger.usesFormat7()));
-        }
+        rules().noteLag(holder, adopt.limitSet(), ledger.timeMs());
         holder.adopt(adopt.limitSet());
       }
       case Command.Settle settle -> accounts.edit(account).settle(settle.limitSetVersion());
@@ -223,7 +221,7 @@ final class AccountRules {
         () -> {
           Outcome outcome = change.get();
           Account home = requireNonNullElse(accounts.find(before.slot(), before.name()), before);
-          if (ledger.usesFormat7() && !home.order().isAnnounced()) {
+          if (rules().hasWallets() && !home.order().isAnnounced()) {
             accounts.edit(home).order().announce();
           }
           return outcome;
@@ -259,5 +257,9 @@ final class AccountRules {
     return account.isHome()
         && limit.spec().extras().rollover() > 0
         && account.wallets().openFor(limit) == null;
+  }
+
+  private Rulebook rules() {
+    return Rulebook.of(ledger);
   }
 }

@@ -34,15 +34,13 @@ import org.jspecify.annotations.Nullable;
  * Works out which alerts a workspace's home raises. A sole holder does so in the step that causes
  * them, and a split workspace from a census.
  */
-public final class AlertRules {
+public class AlertRules {
   private final LedgerState ledger;
-  private final Account home;
-  private final long nowMs;
-  private final boolean usesFormat7;
+  protected final Account home;
+  protected final long nowMs;
   private final List<Alert> raised = new ArrayList<>();
 
-  private AlertRules(LedgerState ledger, Account home, long nowMs) {
-    usesFormat7 = ledger.usesFormat7();
+  protected AlertRules(LedgerState ledger, Account home, long nowMs) {
     this.ledger = ledger;
     this.home = home;
     this.nowMs = nowMs;
@@ -51,7 +49,7 @@ public final class AlertRules {
   /** The alerts once home has looked at those counts, from a census of that version. */
   public static Alerts after(
       LedgerState ledger, Account home, List<Count> counts, long version, long nowMs) {
-    return new AlertRules(ledger, home, nowMs).look(counts, version);
+    return Rulebook.of(ledger).alertRules(ledger, home, nowMs).look(counts, version);
   }
 
   /** Must follow whatever changes a limit or opens a period. */
@@ -60,7 +58,7 @@ public final class AlertRules {
   }
 
   static void review(LedgerState ledger, Account account, List<Count> counts, long version) {
-    if (account.isHome() && (account.hasAlerts() || hasHadAlerts(ledger, account))) {
+    if (account.isHome() && (account.hasAlerts() || Rulebook.of(ledger).hasHadAlerts(account))) {
       Alerts after = after(ledger, account, counts, version, ledger.timeMs());
       if (!after.equals(account.alerts())) {
         Account home = ledger.accounts().edit(account);
@@ -68,12 +66,6 @@ public final class AlertRules {
         ledger.accounts().measure(home);
       }
     }
-  }
-
-  /** A refund may open another period of a limit that has been replaced or deleted. */
-  private static boolean hasHadAlerts(LedgerState ledger, Account account) {
-    return ledger.usesFormat7()
-        && account.limitSet().remembered().stream().anyMatch(Limit::hasAlerts);
   }
 
   /** Before that limit is put. A period is judged by the list that stood at its end. */
@@ -173,7 +165,7 @@ public final class AlertRules {
   }
 
   /** The highest of the period's thresholds up to that percentage, or 0. */
-  private static int reached(Limit limit, AlertWatch watch, int percent) {
+  protected static int reached(Limit limit, AlertWatch watch, int percent) {
     List<Integer> percentages = watch.percentagesOf(limit);
     int reached = 0;
     for (int i = 0; i < percentages.size() && percentages.get(i) <= percent; i++) {
@@ -190,7 +182,7 @@ public final class AlertRules {
     Map<Budget, Count> counted = new HashMap<>();
     counts.forEach(count -> counted.put(count.budget(), count));
     List<AlertWatch> kept = new ArrayList<>();
-    WatchChain chain = new WatchChain(home, watches(), usesFormat7 ? nowMs : Long.MIN_VALUE);
+    WatchChain chain = new WatchChain(home, watches(), chainedAsOfMs());
     for (AlertWatch before : chain.watches()) {
       Limit limit = home.limitSet().limit(before.budget().limit());
       Allotment pool = home.peek(before.budget());
@@ -213,7 +205,7 @@ public final class AlertRules {
                   ended || !limit.live() ? before.cap() : 0);
       AlertWatch watch =
           before
-              .withCap(cap, home.roomVersion(), usesFormat7)
+              .withCap(cap, home.roomVersion(), numbersDenialsApart())
               .lookingAt(ended ? Answer.NEVER : pool.period().endMs());
       Count count =
           home.isShared()
@@ -226,7 +218,7 @@ public final class AlertRules {
         watch = look(watch, limit, count, home.isShared() ? version : home.roomVersion());
       }
       if (watch != null) {
-        kept.add(ended && usesFormat7 ? watch.keepingTheListOf(limit) : watch);
+        kept.add(ended ? pastItsEnd(watch, limit) : watch);
       }
     }
     List<Alert> unsent = home.alerts().unsent();
@@ -238,10 +230,7 @@ public final class AlertRules {
   private List<AlertWatch> watches() {
     List<AlertWatch> watches = new ArrayList<>(home.alerts().watches());
     watches.removeIf(watch -> !home.has(watch.budget()));
-    List<Limit> limits = home.limitSet().live();
-    if (usesFormat7) {
-      home.limitSet().remembered().stream().filter(it -> !it.live()).forEach(limits::add);
-    }
+    List<Limit> limits = limitsToWatch();
     limits.removeIf(limit -> !limit.hasAlerts());
     Set<Budget> watched = watches.stream().map(AlertWatch::budget).collect(Collectors.toSet());
     for (Limit limit : limits) {
@@ -258,9 +247,8 @@ public final class AlertRules {
 
   /** Null once the period is final. */
   private @Nullable AlertWatch look(AlertWatch before, Limit limit, Count count, long version) {
-    // A later deletion hides an empty row. Its alert must not depend on which came first.
     LimitUsage row =
-        usesFormat7 && limit.wasLiveAt(home.peek(count.budget()).period().endMs() - 1)
+        tellsOfAnEmptyRow(limit, count.budget())
             ? UsageRows.evenIfEmpty(home, count.budget(), count.sum(), count.closed(), nowMs)
             : UsageRows.of(home, count.budget(), count.sum(), count.closed(), nowMs);
     if (row == null) {
@@ -293,7 +281,7 @@ public final class AlertRules {
     long earlier = limit.isOfFormat7() ? 0 : watch.rearmings();
     raise(Alert.Type.FIRST_DENIAL, stage, earlier + watch.history().denialRearmings(), limit, row);
     return watch
-        .afterDenialIn(denials.version(), usesFormat7)
+        .afterDenialIn(denials.version(), numbersDenialsApart())
         .with(new AlertWatch.Denied(stage, seen));
   }
 
@@ -311,8 +299,36 @@ public final class AlertRules {
       // A census from before the rise may lack work that still reaches the threshold.
       return watch;
     }
-    // A threshold that has left the list stays told, since it may be put back.
-    return watch.withToldPercent(usesFormat7 ? Math.min(watch.toldPercent(), percent) : reached);
+    return watch.withToldPercent(stillTold(watch, limit, percent));
+  }
+
+  /** A threshold that has left the list stays told, since it may be put back. */
+  protected int stillTold(AlertWatch watch, Limit limit, int percent) {
+    return Math.min(watch.toldPercent(), percent);
+  }
+
+  /** A later deletion hides an empty row. Its alert must not depend on which came first. */
+  protected boolean tellsOfAnEmptyRow(Limit limit, Budget budget) {
+    return limit.wasLiveAt(home.peek(budget).period().endMs() - 1);
+  }
+
+  protected List<Limit> limitsToWatch() {
+    List<Limit> limits = home.limitSet().live();
+    home.limitSet().remembered().stream().filter(it -> !it.live()).forEach(limits::add);
+    return limits;
+  }
+
+  protected AlertWatch pastItsEnd(AlertWatch watch, Limit limit) {
+    return watch.keepingTheListOf(limit);
+  }
+
+  protected long chainedAsOfMs() {
+    return nowMs;
+  }
+
+  /** Whether the ids of denials' alerts count their rearmings apart from those of thresholds. */
+  protected boolean numbersDenialsApart() {
+    return true;
   }
 
   /** That will lower the period's limit. */

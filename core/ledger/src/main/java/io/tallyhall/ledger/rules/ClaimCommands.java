@@ -20,10 +20,7 @@ import io.tallyhall.ledger.command.KeyRecord;
 import io.tallyhall.ledger.command.KeyState;
 import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.command.PendingClaim;
-import io.tallyhall.ledger.limits.Blame;
 import io.tallyhall.ledger.limits.Cost;
-import io.tallyhall.ledger.limits.Limit;
-import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.Claims;
 import io.tallyhall.ledger.state.Debts;
@@ -42,9 +39,7 @@ record ClaimCommands(
     Claims claims,
     Effects effects,
     long timeMs,
-    boolean overageIsDebt,
-    boolean allowsForOutages,
-    Blame blame) {
+    Rulebook rules) {
   ClaimCommands(LedgerState ledger, Effects effects) {
     this(
         ledger,
@@ -53,9 +48,7 @@ record ClaimCommands(
         ledger.claims(),
         effects,
         ledger.timeMs(),
-        ledger.isUpgraded(),
-        ledger.allowsForOutages(),
-        ledger.blame());
+        Rulebook.of(ledger));
   }
 
   /** The store keeps a record an hour longer than it must, which covers an earlier copy. */
@@ -111,9 +104,7 @@ record ClaimCommands(
           budgetsOf(account, pending).judge(pending.claim(), Verdict.GRANTED, position);
       if (ofParty == null) {
         return Outcome.Wait.PARTYS_ROOM_IS_UNKNOWN;
-      } else if (ledger.usesFormat7()
-          && pending.claim().kind() == Claim.Kind.GROWTH
-          && ofParty.kind() == Verdict.Kind.DENIED) {
+      } else if (rules.endsAtItsHolder(pending.claim(), ofParty)) {
         return Outcome.Plain.NOT_GROWN;
       }
       pending = pending.limitedBy(ofParty, account.limitSet());
@@ -154,14 +145,13 @@ record ClaimCommands(
   /** Adding to a debt also repays it with whatever the claim has freed. */
   private Verdict judge(Account home, Claim claim, DenialGrounds grounds) {
     var expiryOrder = new ExpiryOrder(ledger, home, timeMs);
-    if (allowsForOutages
+    if (rules.allowsForOutages(ledger)
         && claim.kind() == Claim.Kind.SETTLEMENT
         && claim.lines().stream().anyMatch(line -> isForgotten(home, claim, line))) {
       return judgeRemembered(home, claim, grounds);
-    } else if (ledger.usesFormat6()
-        && !claim.kind().isOnHold()
+    } else if (!claim.kind().isOnHold()
         && claim.refund() == null
-        && namesAReplacedLimit(home.limitSet(), claim)) {
+        && rules.namesAReplacedLimit(home.limitSet(), claim)) {
       return Verdict.AGAIN;
     } else if (expiryOrder.mustWait(claim, grounds)) {
       return Verdict.AGAIN;
@@ -169,13 +159,14 @@ record ClaimCommands(
     if (!isReadyFor(home, claim, grounds)) {
       return Verdict.AGAIN;
     }
-    Verdict verdict = ClaimJudge.decide(home, claim, grounds.at(timeMs), blame, timeMs);
+    Verdict verdict =
+        ClaimJudge.decide(home, claim, grounds.at(timeMs), rules.blame(ledger), timeMs);
     if (ledger.usesFormat8()) {
       verdict = ClaimJudge.boundingSoftHolds(home, claim, grounds.at(timeMs), verdict);
     }
-    if ((home.hasCredit() && cameAfterItsCredit(home, claim, verdict))
+    if (rules.oldCredit().mayMiss(home, claim, verdict, timeMs)
         || (verdict.kind() == Verdict.Kind.GRANTED
-            && new Format7Overruns(ledger, home, timeMs).putOff(claim, grounds))) {
+            && rules.excesses(ledger, home, timeMs).putOff(claim, grounds))) {
       return Verdict.AGAIN;
     }
 
@@ -219,33 +210,9 @@ record ClaimCommands(
       pool.boundKnownWork();
     }
     effects.countInWindow(home, limit, claim.use(), line.asked(), claim.timeMs(), claim.endsByMs());
-    if (overageIsDebt) {
+    if (rules.owesOverage()) {
       Debts.add(ledger, home, limit, claim.timeMs(), home.kind(limit).billed(overage));
     }
-  }
-
-  /** Whether new work may miss credit that has left its period since it was claimed. */
-  private boolean cameAfterItsCredit(Account home, Claim claim, Verdict verdict) {
-    return !claim.kind().isOnHold()
-        && claim.refund() == null
-        && claim.lines().stream()
-            .filter(line -> home.kind(line.limit()).isSoft() || !verdict.equals(Verdict.GRANTED))
-            .anyMatch(
-                line ->
-                    line.period().endMs() <= timeMs || !home.limitSet().limit(line.limit()).live());
-  }
-
-  /** Its successor may have taken over its usage, so new work must count there. */
-  private static boolean namesAReplacedLimit(LimitSet limitSet, Claim claim) {
-    for (Claim.Line line : claim.lines()) {
-      Limit limit = limitSet.limit(line.limit());
-      if (!limit.live()
-          && limitSet.settings().plan() != null
-          && limitSet.live(limit.name()) != null) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Nothing can be admitted in such a period or read of it, so it has no pool to pay or refill. */
@@ -300,7 +267,7 @@ record ClaimCommands(
       }
       // Most records take their decided_at from the time under which they are stored.
       long storedAtMs = Math.min(timeMs, pending.madeAtMs());
-      if (allowsForOutages && timeMs - storedAtMs > LATE_MS) {
+      if (rules.allowsForOutages(ledger) && timeMs - storedAtMs > LATE_MS) {
         storedAtMs = timeMs;
         if (PendingClaim.isRow(state, pending.details())) {
           claims.noteLateRow(timeMs);

@@ -81,7 +81,7 @@ public final class CommandRules {
   private Outcome restore(Command.Restore command) {
     boolean wasLoading = ledger.restoreState().isLoading();
     Outcome outcome = new RestoreSteps(ledger).apply(command);
-    if (ledger.isUpgraded() && wasLoading && !ledger.restoreState().isLoading()) {
+    if (Rulebook.of(ledger).owesOverage() && wasLoading && !ledger.restoreState().isLoading()) {
       Debts.oweStoredOverage(ledger.accounts());
     }
     return outcome;

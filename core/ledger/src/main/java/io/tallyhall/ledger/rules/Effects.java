@@ -4,13 +4,11 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
-import io.tallyhall.ledger.budget.CallBack;
 import io.tallyhall.ledger.budget.Evidence;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.claims.Claim;
-import io.tallyhall.ledger.claims.ClaimJudge;
 import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.command.Details;
@@ -128,10 +126,8 @@ public final class Effects {
       long overage) {
     LimitKind kind = account.kind(limit);
     kind.count(share, use, held, asked, overage);
-    if (!ledger.usesFormat8()) {
-      share.boundOverageAsEarlier(ledger.usesFormat7());
-    }
-    if (kind.billed(overage) > 0 && ledger.isUpgraded()) {
+    rules().boundOverage(share);
+    if (kind.billed(overage) > 0 && rules().owesOverage()) {
       Debts.add(ledger, account, limit, timeMs, overage);
     }
     if (use == Use.END_HOLD) {
@@ -164,9 +160,7 @@ public final class Effects {
             kind.billed(line.asked()) - (allotment.work() - workBefore),
             claim.talliesOn(account, line.limit()));
       }
-      if (!ledger.usesFormat8()) {
-        allotment.boundOverageAsEarlier(ledger.usesFormat7());
-      }
+      rules().boundOverage(allotment);
       if (claim.talliesOn(account, line.limit())) {
         allotment.tallyClaim(claim.use(), line.held(), line.asked(), -1);
       }
@@ -186,7 +180,7 @@ public final class Effects {
         if (record instanceof KeyRecord.HoldEnd) {
           holds.remove(key);
         }
-        (ledger.isUpgraded() ? record : record.asFormat2()).write(endedAtMs, details, payload);
+        rules().asStored(record).write(endedAtMs, details, payload);
         store(record.positionFor(key), endedAtMs);
         if (details != null) {
           itemise(key, details, record.billed(), record.decidedAtMs());
@@ -229,50 +223,7 @@ public final class Effects {
   /** Before a hold's growth or end is judged. False if it cannot be judged yet. */
   boolean prepare(Account account, Needs onHold, Evidence evidence) {
     return new WalletCalls(ledger, account).prepare(onHold)
-        && callBackCredit(account, onHold, evidence);
-  }
-
-  private boolean callBackCredit(Account account, Needs onHold, Evidence evidence) {
-    if (!account.hasCredit() || isDeniedAnyway(account, onHold, evidence)) {
-      return true;
-    }
-    for (int i = 0; onHold.use().isAdmission() && i < onHold.lineCount(); i++) {
-      Allotment own = onHold.share(account, i);
-      // Another limit may yet deny the growth.
-      if (own != null
-          && !own.pool().credits().isLending()
-          && onHold.need(account, i) > own.free()) {
-        return false;
-      }
-    }
-    boolean known = true;
-    for (int i = 0; i < onHold.lineCount(); i++) {
-      CallBack.Result result =
-          new CallBack(account, evidence, ledger.timeMs())
-              .cover(
-                  onHold.limit(i),
-                  onHold.timeMs(),
-                  onHold.use(),
-                  onHold.held(account, i),
-                  onHold.asked(account, i));
-      known &= result != CallBack.Result.UNKNOWN;
-      if (result == CallBack.Result.MOVED) {
-        ledger.accounts().measure(account);
-      }
-    }
-    return known;
-  }
-
-  private boolean isDeniedAnyway(Account account, Needs onHold, Evidence evidence) {
-    return onHold.use().isAdmission()
-        && ClaimJudge.decide(
-                    account,
-                    onHold,
-                    CallBack.withAllThatIsLent(evidence),
-                    ledger.blame(),
-                    ledger.timeMs())
-                .kind()
-            == Verdict.Kind.DENIED;
+        && rules().oldCredit().callBack(ledger, account, onHold, evidence);
   }
 
   /** What a hold gives back to an ended period may have to move on. */
@@ -285,5 +236,9 @@ public final class Effects {
   private void store(Position position, long endedAtMs) {
     records.put(position, endedAtMs, payload.array(), payload.size());
     payload.clear();
+  }
+
+  private Rulebook rules() {
+    return Rulebook.of(ledger);
   }
 }

@@ -31,7 +31,7 @@ public record ExpiryOrder(LedgerState ledger, Account account, long nowMs) {
     if (account.isShared()) {
       return overruns().areOverdue(atMs);
     }
-    return ledger.usesFormat7()
+    return Rulebook.of(ledger).hasWallets()
         && holds().hasOverdue(account.slot(), atMs)
         && (account.limitSet().hasWallets()
             || holds().overrunning().hasOverdue(account.slot(), atMs));
@@ -63,8 +63,8 @@ public record ExpiryOrder(LedgerState ledger, Account account, long nowMs) {
         && account.order().hasOnePayerFor(limit, pool, need + overrun);
   }
 
-  private Format7Overruns overruns() {
-    return new Format7Overruns(ledger, account, nowMs);
+  private ReportedExcesses overruns() {
+    return Rulebook.of(ledger).excesses(ledger, account, nowMs);
   }
 
   private Overruns ownOverruns() {

@@ -3,9 +3,7 @@ package io.tallyhall.ledger.rules;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.HoldState;
-import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Ask;
@@ -68,7 +66,7 @@ final class HoldRules {
 
   private Outcome commitInTime(HoldTerms hold, CommandRow commit, long timeMs) {
     Outcome outcome = commit(hold, commit.cost(), commit.commitForm(), commit.proof, timeMs);
-    if (mustWait(outcome) && ledger.allowsForOutages()) {
+    if (mustWait(outcome) && Rulebook.of(ledger).allowsForOutages(ledger)) {
       if (hold.isReportedBy(commit.commitForm())) {
         become(whole(hold).reporting(commit.cost()));
       }
@@ -136,10 +134,7 @@ final class HoldRules {
       KeyRecord.Committed wanted,
       Command.Commit.Form form,
       Proof proof) {
-    Cost work = wanted.asked();
-    if (form == Command.Commit.Form.VERSION_1) {
-      work = fittedAsVersion1(account, hold, work, new LoneJudge(ledger).forWork(account, proof));
-    }
+    Cost work = Rulebook.of(ledger).workToJudge(ledger, account, hold, wanted.asked(), form, proof);
     Ask ask = expiryOrder(account).askToEnd(hold, work);
     PartyBudgets own = budgetsOf(account, hold);
     Verdict verdict =
@@ -153,18 +148,6 @@ final class HoldRules {
     Fit fit = Fit.of(work, ask, verdict, account.limitSet());
     own.count(ask, fit.charged());
     return effects.become(hold.position(), hold.details(), wanted.with(fit), ledger.timeMs());
-  }
-
-  /** Version 1 cut a commit down to the least room that was known on each meter. */
-  private static Cost fittedAsVersion1(Account account, HoldTerms hold, Cost work, Proof proof) {
-    Cost fitted = work;
-    for (int limit : hold.limits()) {
-      Allotment own = account.peek(limit, hold.decidedAtMs());
-      long room = Math.clamp(proof.room(account, limit, own), own.free(), Rules.MAX_AMOUNT);
-      int meter = account.limitSet().limit(limit).meter();
-      fitted = fitted.capped(meter, Math.min(work.on(meter), hold.cost().on(meter) + room));
-    }
-    return fitted;
   }
 
   private Outcome giveBack(HoldTerms hold, HoldState state, long timeMs) {
@@ -187,7 +170,7 @@ final class HoldRules {
   /** All or none, on the limits and in the periods that admitted it. */
   private Outcome grow(HoldTerms hold, Cost size, Proof proof) {
     Account account = withPeriodsOf(hold);
-    Cost growing = ledger.usesFormat7() ? size.beyond(hold.cost()).withoutZeros() : hold.cost();
+    Cost growing = Rulebook.of(ledger).growthOf(hold, size);
     if (account.limitSet().isSuspended()
         || !hold.countsAgainstAll(account.limitSet().limitsOn(growing))) {
       // Growth is new room, which must not pass by a limit that was put since.

@@ -141,7 +141,7 @@ final class KeyRules {
     long timeMs = ask.timeMs();
     if (account.limitSet().liesInAClosedSpan(ask.limits(), timeMs)) {
       return Outcome.Wait.SPAN_HAS_CLOSED;
-    } else if (ledger.usesFormat7() && account.hasSwitchedAt(timeMs)) {
+    } else if (Rulebook.of(ledger).followsASwitch(account, timeMs)) {
       return Outcome.Wait.LIMITS_HAVE_SWITCHED;
     } else if (new WalletCalls(ledger, account).awaitsTheNextEntry(ask)) {
       return Outcome.Wait.ALLOWANCE_IS_SPENT;
@@ -152,7 +152,7 @@ final class KeyRules {
   }
 
   private boolean isFreeHere(Account account, Use use, int[] limits, Cost cost, long timeMs) {
-    return !new Format7Overruns(ledger, account, timeMs).concern(limits)
+    return !Rulebook.of(ledger).excesses(ledger, account, timeMs).concern(limits)
         && account.hasFree(use, limits, cost, timeMs)
         && (use == Use.CHARGE
             || !ledger.usesFormat8()
@@ -195,7 +195,7 @@ final class KeyRules {
     Ask ask = Ask.of(account, Use.RECORD, work.cost(), timeMs);
     if (ask.lineCount() == 0) {
       return Outcome.Plain.NO_LIMIT;
-    } else if (lacksItsParty(account, work)) {
+    } else if (Rulebook.of(ledger).lacksItsParty(account, work)) {
       return Outcome.Plain.NEEDS_A_PARTY;
     } else if (!account.hasPeriods(ask.limits(), timeMs)) {
       return Outcome.Plain.NO_PERIOD;
@@ -217,13 +217,6 @@ final class KeyRules {
     Fit fit = Fit.of(work.cost(), ask, verdict, account.limitSet());
     own.count(ask, fit.charged());
     return effects.become(work.position(), work.details(), work.record(timeMs).with(fit), timeMs);
-  }
-
-  /** The limits may have changed since the leader checked the record. */
-  private boolean lacksItsParty(Account account, Command.RecordWork work) {
-    return ledger.usesFormat7()
-        && work.link() == null
-        && account.limitSet().needingMoreThan(Details.partyOf(work.details()), work.cost()) != null;
   }
 
   private Outcome close(CommandRow row, long timeMs) {

@@ -1,19 +1,18 @@
 package io.tallyhall.ledger.rules;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
-import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Credit;
 import io.tallyhall.ledger.budget.Credits;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.budget.WalletKeeper;
-import io.tallyhall.ledger.command.BookCommand;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.limits.FilledPut;
@@ -24,15 +23,13 @@ import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.ledger.state.Versions;
 import io.tallyhall.ledger.wallet.Grant;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Applies PUTs, DELETEs and grants at a workspace's home. A refused one changes nothing. */
-final class LimitChanges {
-  private static final int FORMAT_5_LIMITS_EVER = 512;
+public class LimitChanges {
 
-  private final LedgerState ledger;
+  protected final LedgerState ledger;
   private final Command.Change change;
   private final long nowMs;
   private final ResizeRule rule;
@@ -41,14 +38,13 @@ final class LimitChanges {
   /** What the command lacked, if it could not be judged. */
   private Outcome lacking = Outcome.Plain.NO_PERIOD;
 
-  LimitChanges(LedgerState ledger, Account account, Command.Change change) {
+  protected LimitChanges(LedgerState ledger, Account account, Command.Change change) {
     this.account = account;
 
     this.change = change;
     this.ledger = ledger;
     nowMs = ledger.timeMs();
-    ResizeRule current = ledger.usesFormat6() ? ResizeRule.CUT_FALLS : ResizeRule.CUT_STOPS;
-    rule = change.version1() ? ResizeRule.ANY_CHANGE_CUTS : current;
+    rule = change.version1() ? ResizeRule.ANY_CHANGE_CUTS : Rulebook.of(ledger).resizeRule();
   }
 
   Outcome apply() {
@@ -90,32 +86,34 @@ final class LimitChanges {
     } else if (account.credits().isOnItsWayTo(put.name(), nowMs)) {
       return notYet();
     }
-    String tooMany = limitSet.refusalToGrow(live == null ? 1 : 0, same == null ? 1 : 0);
+    String tooMany = refusalToGrow(limitSet, live == null, same == null);
     if (tooMany != null) {
       return invalid("name: " + tooMany);
-    } else if (same == null
-        && !ledger.usesFormat6()
-        && limitSet.limits().size() == FORMAT_5_LIMITS_EVER) {
-      return invalid(
-          "name: a workspace may have "
-              + FORMAT_5_LIMITS_EVER
-              + " different limits, deleted ones included");
     }
     Period period = LimitEditor.currentPeriod(account, put.terms(), change.period(), nowMs);
     if (period == null) {
       return null;
     }
-    String noRoom =
-        ledger.usesFormat7()
-            ? new LimitBounds(limitSet, ledger.usesFormat8()).refusal(put.terms(), period, nowMs)
-            : null;
+    String noRoom = refusalByBounds(limitSet, put.terms(), period);
     if (noRoom != null) {
       return invalid("name: " + noRoom);
     }
-    Limit predecessor = ledger.usesFormat7() ? filled.predecessor() : null;
+    Limit predecessor = predecessorOf(filled);
     return wallets().prepare(put.terms(), predecessor).isReady()
         ? editor().put(put.terms(), period, predecessor).view()
         : notYet();
+  }
+
+  protected @Nullable String refusalToGrow(LimitSet limitSet, boolean addsAName, boolean isNew) {
+    return limitSet.refusalToGrow(addsAName ? 1 : 0, isNew ? 1 : 0);
+  }
+
+  protected @Nullable String refusalByBounds(LimitSet limitSet, PlanLimit put, Period period) {
+    return new LimitBounds(limitSet, ledger.usesFormat8()).refusal(put, period, nowMs);
+  }
+
+  protected @Nullable Limit predecessorOf(FilledPut put) {
+    return put.predecessor();
   }
 
   private @Nullable Answer notYet() {
@@ -123,12 +121,9 @@ final class LimitChanges {
     return null;
   }
 
-  /** The message is stored with the change's key, so an older format keeps its own. */
-  private String conflictWith(Limit live, Request.PutLimit put) {
-    return ledger.usesFormat7()
-        ? "the limit has %s. Give its own to change the size. With \"replace\": true a new limit counts from zero, so it allows its whole size on top of what this period has used"
-            .formatted(live.terms().differencesFrom(put.terms()))
-        : "a PUT changes only the size, rollover and alert_at; to change the meter, period, every, sliding, soft, per, time_zone or anchor, add \"replace\": true";
+  protected String conflictWith(Limit live, Request.PutLimit put) {
+    return "the limit has %s. Give its own to change the size. With \"replace\": true a new limit counts from zero, so it allows its whole size on top of what this period has used"
+        .formatted(live.terms().differencesFrom(put.terms()));
   }
 
   /** Whether putting the same size again makes a cut fall that an earlier release has stopped. */
@@ -213,37 +208,12 @@ final class LimitChanges {
     }
     long periodMs = account.budgetAt(live.id(), nowMs).periodStartMs();
     if (keeper == null) {
-      grantInFormat6(live, grant);
+      Rulebook.of(ledger).oldCredit().grant(ledger, account, live, grant);
     } else {
       account.define(live.changed(live.size(), true));
       keeper.grant(new Grant(grant.key(), grant.amount(), grant.expiresAtMs(), periodMs));
     }
     return new Answer.Granted(grant.amount(), periodMs, false);
-  }
-
-  private void grantInFormat6(Limit live, Request.Grant grant) {
-    bookEarlierWork(live);
-    if (grant.expiresAtMs() == null) {
-      edit().caps().grant(live.changed(live.size(), true), grant.key(), grant.amount(), nowMs);
-      return;
-    }
-    Budget current = account.budgetAt(live.id(), nowMs);
-    Pool pool = account.peek(current).pool();
-    Credit credit =
-        Credit.of(grant.key(), grant.amount(), grant.expiresAtMs(), current.periodStartMs());
-    edit().define(live.changed(live.size(), true));
-    account.caps().adjust(current, pool.with(pool.credits().plus(List.of(credit))));
-  }
-
-  /** A split workspace has had a {@link BookCommand} instead. */
-  private void bookEarlierWork(Limit live) {
-    Allotment own = account.peek(live.id(), nowMs);
-    long used = own.counters().used() + own.repaid();
-    if (ledger.usesFormat6()
-        && !account.isShared()
-        && used > own.pool().capOncePaid() - own.pool().granted()) {
-      edit().caps().book(account.budgetAt(live.id(), nowMs), used);
-    }
   }
 
   private WalletChanges wallets() {
@@ -253,7 +223,7 @@ final class LimitChanges {
   }
 
   private LimitEditor editor() {
-    return new LimitEditor(ledger, edit(), rule);
+    return Rulebook.of(ledger).limitEditor(ledger, edit(), rule);
   }
 
   private Account edit() {

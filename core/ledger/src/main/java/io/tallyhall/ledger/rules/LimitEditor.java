@@ -8,10 +8,8 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.budget.WalletKeeper;
 import io.tallyhall.ledger.budget.WalletOpener;
-import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
-import io.tallyhall.ledger.limits.LimitBounds;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Pauses;
 import io.tallyhall.ledger.limits.Period;
@@ -19,7 +17,25 @@ import io.tallyhall.ledger.state.LedgerState;
 import org.jspecify.annotations.Nullable;
 
 /** Puts and deletes limits at home. Its callers have checked that the workspace can take that. */
-public record LimitEditor(LedgerState ledger, Account account, ResizeRule rule) {
+public class LimitEditor {
+  protected final LedgerState ledger;
+  protected final Account account;
+  protected final ResizeRule rule;
+
+  protected LimitEditor(LedgerState ledger, Account account, ResizeRule rule) {
+    this.ledger = ledger;
+    this.account = account;
+    this.rule = rule;
+  }
+
+  public Account account() {
+    return account;
+  }
+
+  public ResizeRule rule() {
+    return rule;
+  }
+
   /** The stored period, or else the leader's. Null if the entry's time is not in that. */
   static @Nullable Period currentPeriod(
       Account account, PlanLimit put, @Nullable Period leaders, long nowMs) {
@@ -40,17 +56,13 @@ public record LimitEditor(LedgerState ledger, Account account, ResizeRule rule) 
     Limit predecessor =
         latestAlike == null || wentInAnEarlierPeriod(latestAlike) ? null : latestAlike;
     Limit limit =
-        account.limitSet().afterPut(put, ChangeRule.of(ledger.usesFormat7()), ledger.timeMs());
+        account.limitSet().afterPut(put, Rulebook.of(ledger).changeRule(), ledger.timeMs());
     LimitSet before = account.limitSet();
     Limit live = before.live(put.name());
     if (live != null && live.id() != limit.id()) {
       delete(put.name());
     }
-    if (ledger.usesFormat7()) {
-      AlertRules.keepListsOfEndedPeriods(account, limit, ledger.timeMs());
-    } else {
-      limit = LimitBounds.withRoomInFormat6(account.limitSet(), limit, current, ledger.timeMs());
-    }
+    limit = prepare(limit, current);
     WalletKeeper keeper = resize(stamped(limit), current);
     if (!limit.spec().isPooled()) {
       // If it has handed this period's counters on, they come back.
@@ -63,26 +75,31 @@ public record LimitEditor(LedgerState ledger, Account account, ResizeRule rule) 
     if (keeper != null) {
       keeper.put(limit, predecessor, ledger.timeMs());
     }
-    if (ledger.usesFormat7()) {
-      AlertRules.watchFrom(account, limit, ledger.timeMs());
-    }
+    watchForAlerts(limit);
     return limit;
   }
 
-  private boolean wentInAnEarlierPeriod(Limit limit) {
-    return ledger.usesFormat7()
-        && limit.wentBefore(account.preview(limit.id(), ledger.timeMs()).period());
+  /** Returns the limit as it is to be put. */
+  protected Limit prepare(Limit limit, Period current) {
+    AlertRules.keepListsOfEndedPeriods(account, limit, ledger.timeMs());
+    return limit;
+  }
+
+  protected void watchForAlerts(Limit put) {
+    AlertRules.watchFrom(account, put, ledger.timeMs());
+  }
+
+  protected boolean wentInAnEarlierPeriod(Limit limit) {
+    return limit.wentBefore(account.preview(limit.id(), ledger.timeMs()).period());
   }
 
   /** Returns the keeper of the limit's wallet if it has one, which has yet to set its caps. */
-  private @Nullable WalletKeeper resize(Limit limit, Period current) {
+  protected @Nullable WalletKeeper resize(Limit limit, Period current) {
     long nowMs = ledger.timeMs();
     WalletKeeper keeper = WalletKeeper.of(account, limit, ledger.entryTimeMs());
-    if (keeper == null && (!ledger.usesFormat7() || limit.spec().extras().rollover() == 0)) {
-      account.caps().resize(limit, current, rule, ChangeRule.of(ledger.usesFormat7()), nowMs);
-      if (ledger.usesFormat7()
-          && limit.spec().takesGrants()
-          && account.peek(limit.id(), nowMs).pool().falls()) {
+    if (keeper == null && limit.spec().extras().rollover() == 0) {
+      account.caps().resize(limit, current, rule, Rulebook.of(ledger).changeRule(), nowMs);
+      if (limit.spec().takesGrants() && account.peek(limit.id(), nowMs).pool().falls()) {
         // A refund must tell the work that fitted before this cut from the overage after it.
         new WalletOpener(account, nowMs, ledger.entryTimeMs()).open(limit);
       }
@@ -104,19 +121,19 @@ public record LimitEditor(LedgerState ledger, Account account, ResizeRule rule) 
       continueCounters(old, successor);
       return;
     }
-    Budget from = account.budgetAt(old.id(), nowMs);
-    Budget to = account.budgetAt(successor.id(), nowMs);
-    if (!ledger.usesFormat7()) {
-      account.caps().takeOver(from, to);
-    } else if (account.peek(from).period().hasBoundsOf(account.peek(to).period())) {
+    succeed(account.budgetAt(old.id(), nowMs), account.budgetAt(successor.id(), nowMs));
+  }
+
+  /** Their wallet lets the two share a size, so only the alerts are left to carry over. */
+  protected void succeed(Budget from, Budget to) {
+    if (account.peek(from).period().hasBoundsOf(account.peek(to).period())) {
       AlertRules.carryOver(account, from, to);
     }
   }
 
-  private void noteJoin(LimitSet before, Limit old, Limit put, Period current) {
-    if (before.hasCountersOf(put, current)
-        && ledger.usesFormat7()
-        && account.hasPeriod(old.id(), ledger.timeMs())) {
+  protected void noteJoin(LimitSet before, Limit old, Limit put, Period current) {
+    if (before.hasCountersOf(put, current) && account.hasPeriod(old.id(), ledger.timeMs())) {
+
       account
           .limitSet()
           .joining(before, counterOf(put), counterOf(old), ledger.timeMs())
@@ -139,7 +156,7 @@ public record LimitEditor(LedgerState ledger, Account account, ResizeRule rule) 
     Limit live = requireNonNull(account.limitSet().live(name));
     Limit deleted = live.changed(live.size(), false);
     account.define(stamped(deleted));
-    account.caps().stopRollover(deleted, ledger.timeMs());
+    Rulebook.of(ledger).oldCredit().stopRollover(account, deleted, ledger.timeMs());
     WalletKeeper keeper = WalletKeeper.of(account, deleted, ledger.entryTimeMs());
     if (keeper != null) {
       keeper.stopRollover();
@@ -150,8 +167,10 @@ public record LimitEditor(LedgerState ledger, Account account, ResizeRule rule) 
   /** With the time, if it is being deleted or put again. */
   private Limit stamped(Limit limit) {
     Limit before = account.limitSet().find(limit.name(), limit.spec());
-    boolean switched = ledger.isUpgraded() && before != null && before.live() != limit.live();
-    int mostPauses = ledger.usesFormat7() ? Pauses.MOST_KEPT : Pauses.MAX_SPANS;
-    return switched ? limit.switchedAt(ledger.timeMs(), mostPauses) : limit;
+    return before != null && before.live() != limit.live() ? switched(limit) : limit;
+  }
+
+  protected Limit switched(Limit limit) {
+    return limit.switchedAt(ledger.timeMs(), Pauses.MOST_KEPT);
   }
 }

@@ -31,16 +31,17 @@ public record LoneJudge(LedgerState ledger) {
   /** The same for a call that has been admitted before. */
   public Verdict judgeByRoom(Account account, Ask ask, Proof proof) {
     Proof usable = ask.use().isAdmission() ? proof : forWork(account, proof);
-    Verdict verdict = ClaimJudge.decide(account, ask, usable, ledger.blame(), ledger.timeMs());
+    Verdict verdict =
+        ClaimJudge.decide(account, ask, usable, Rulebook.of(ledger).blame(ledger), ledger.timeMs());
     return verdict.kind() == Verdict.Kind.GRANTED
-            && new Format7Overruns(ledger, account, ledger.timeMs()).needAClaim(ask)
+            && Rulebook.of(ledger).excesses(ledger, account, ledger.timeMs()).needAClaim(ask)
         ? Verdict.AGAIN
         : verdict;
   }
 
   /** One holder of several may not make overage alone, since home must know every debt. */
-  Proof forWork(Account account, Proof proof) {
-    return ledger.isUpgraded() && account.isShared() ? Proof.NONE : proof;
+  public Proof forWork(Account account, Proof proof) {
+    return Rulebook.of(ledger).owesOverage() && account.isShared() ? Proof.NONE : proof;
   }
 
   /** The hold's account if ending the hold would free gathered budget, and so needs a claim. */

@@ -84,7 +84,8 @@ public final class PartyBudgets {
       }
       if (shortfall == LimitKind.DENIED) {
         denying =
-            denying < 0 || ledger.blame().prefers(period, periodOf(needs, denying))
+            denying < 0
+                    || Rulebook.of(ledger).blame(ledger).prefers(period, periodOf(needs, denying))
                 ? line
                 : denying;
       } else if (shortfall == LimitKind.UNKNOWN) {
@@ -185,8 +186,7 @@ public final class PartyBudgets {
                 asked,
                 soft ? 0 : fits,
                 Math.min(ledger.timeMs(), decidedAtMs));
-        boolean isWork = !needs.use().holds() || !ledger.usesFormat7();
-        if (soft && isWork) {
+        if (soft && Rulebook.of(ledger).isWork(needs.use())) {
           row(limit.spec().per()).repayAsOf(counted.limit(), counted.period(), asked, decidedAtMs);
         }
       }

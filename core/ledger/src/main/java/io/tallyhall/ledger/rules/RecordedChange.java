@@ -48,7 +48,7 @@ final class RecordedChange {
     Position recordAt = PastChange.positionOf(request);
     boolean isGrant = request instanceof Request.Grant;
     if (recordAt != null && (!isGrant || isNewGrant(answer))) {
-      PastChange past = pastOf(ledger, request, answer);
+      PastChange past = Rulebook.of(ledger).pastOf(request, answer);
       if (!isGrant && (alwaysRemembered || after.limitSet().version() != limitSetVersion)) {
         ledger.accounts().edit(after).remember(List.of(past));
       }
@@ -58,17 +58,6 @@ final class RecordedChange {
           .put(recordAt, nowMs, new KeyRecord.LimitChange(nowMs, past, changed.limitSetVersion()));
     }
     return changed;
-  }
-
-  private static PastChange pastOf(LedgerState ledger, Request request, Answer answer) {
-    if (ledger.usesFormat7()
-        && request instanceof Request.Grant grant
-        && answer instanceof Answer.Granted made) {
-      return PastChange.ofGrant(made.amount(), grant.expiresAtMs(), made.periodStartMs());
-    }
-    return ledger.usesFormat8()
-        ? PastChange.ofWhole(request, answer)
-        : new PastChange(PastChange.idOf(request), answer);
   }
 
   private static Outcome.Changed outcomeOf(Answer answer, Account account) {

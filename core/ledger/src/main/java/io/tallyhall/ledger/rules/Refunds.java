@@ -2,7 +2,6 @@ package io.tallyhall.ledger.rules;
 
 import io.tallyhall.api.Party;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.command.Details;
@@ -14,7 +13,6 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.ledger.state.PartyClaims;
-import io.tallyhall.ledger.subjects.Destination;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,9 +67,7 @@ public final class Refunds {
   static Outcome tryAlone(LedgerState ledger, Command.Refund refund) {
     Account account = ledger.accounts().get(refund.position(), refund.rank());
     List<Integer> needed =
-        ledger.usesFormat7()
-            ? PartyRefunds.withHeirs(account.limitSet(), refund.limits(), ledger.timeMs())
-            : refund.limits();
+        Rulebook.of(ledger).limitsReachedBy(refund, account.limitSet(), ledger.timeMs());
     return hasPeriods(account, needed, ledger.timeMs())
         ? Outcome.Plain.SHORT
         : Outcome.Plain.NO_PERIOD;
@@ -122,17 +118,12 @@ public final class Refunds {
     Party party = Details.partyOf(pending.details());
     for (Claim.Line line : pending.claim().lines()) {
       Limit limit = account.limitSet().limit(line.limit());
-      Refunded refunded = work.in(limit, line.period());
+
       if (limit.spec().isPooled()) {
-        account.touch(limit.id(), pending.claim().timeMs()).count(refunded);
+        account.touch(limit.id(), pending.claim().timeMs()).count(work.in(limit, line.period()));
       } else if (PartyClaims.applies(limit.spec(), party)) {
         SubjectRow row = ledger.subjects().of(account, party, limit.spec().per());
-        if (ledger.usesFormat7()) {
-          PartyRefunds.count(row, account, limit, work, pending.claim().timeMs());
-        } else {
-          Destination counted = Destination.of(account.limitSet(), limit, line.period());
-          row.count(counted.limit(), counted.period(), refunded);
-        }
+        Rulebook.of(ledger).countRefund(row, account, line, work, pending.claim().timeMs());
         ledger.subjects().store(row, account.limitSet(), ledger);
       }
     }

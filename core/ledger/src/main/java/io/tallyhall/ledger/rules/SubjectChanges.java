@@ -12,7 +12,6 @@ import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.command.KeyRecord;
 import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.command.SubjectCommand;
-import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Sizes;
@@ -57,11 +56,7 @@ record SubjectChanges(LedgerState ledger) {
     if (limitSet == null) {
       ledger.subjects().drop(row);
     } else {
-      if (ledger.usesFormat7()) {
-        // A counter that moves on is first repaid by its own size, which may be an ended override.
-        row.follow(limitSet);
-      }
-      row.dropEndedOverrides(limitSet, ledger.timeMs(), ChangeRule.of(ledger.usesFormat7()));
+      Rulebook.of(ledger).tidy(row, limitSet, ledger.timeMs());
       ledger.subjects().store(row, limitSet, ledger);
     }
   }
@@ -103,8 +98,7 @@ record SubjectChanges(LedgerState ledger) {
           Status.NOT_FOUND, "this %s has no override of %s".formatted(level, limit.name()));
     }
     row.repay(account.limitSet(), ledger.claims().ofParties());
-    row.dropEndedOverrides(
-        account.limitSet(), ledger.timeMs(), ChangeRule.of(ledger.usesFormat7()));
+    row.dropEndedOverrides(account.limitSet(), ledger.timeMs(), Rulebook.of(ledger).changeRule());
     row.override(limit, requireNonNullElse(request.size(), Sizes.UNSET), periodStartMs);
     ledger.subjects().store(row, account.limitSet(), ledger);
     return new Answer.Limit(

@@ -2,6 +2,7 @@ package io.tallyhall.ledger.rules;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Credit;
 import io.tallyhall.ledger.budget.Readiness;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link WalletCommand}, and gets wallets ready for the changes of their limits. */
 public record WalletChanges(LedgerState ledger, Account home) {
+  public static final Answer ROLLOVER_STAYS =
+      new Answer.Refused(Status.INVALID, "key: what has rolled over cannot be taken back");
+
   public WalletChanges {
     home = home.hasHadLimits() ? ledger.accounts().edit(home) : home;
   }
@@ -64,7 +68,7 @@ public record WalletChanges(LedgerState ledger, Account home) {
   private Readiness prepare(String name, Predicate<Limit> needing) {
     if (overtakesAHold()) {
       return Readiness.AWAITS_A_HOLDS_END;
-    } else if (!ledger.usesFormat7()) {
+    } else if (!Rulebook.of(ledger).hasWallets()) {
       return Readiness.READY;
     }
     return opener()
@@ -118,8 +122,8 @@ public record WalletChanges(LedgerState ledger, Account home) {
     if (wallet == null) {
       return new Outcome.Changed(
           key.equals(Credit.ROLLOVER_KEY) && home.wallets().haveCredit(name)
-              ? CreditChanges.ROLLOVER_STAYS
-              : CreditChanges.noSuchGrant(name),
+              ? ROLLOVER_STAYS
+              : noSuchGrant(name),
           0);
     }
     replayed = wallet.isTakenBack(key);
@@ -128,6 +132,11 @@ public record WalletChanges(LedgerState ledger, Account home) {
     }
     return new Outcome.Changed(
         new Answer.TakenBack(wallet.takenBack(key), replayed), home.limitSet().version());
+  }
+
+  public static Answer noSuchGrant(String name) {
+    return new Answer.Refused(
+        Status.NOT_FOUND, "the limit " + name + " has no grant under this key");
   }
 
   private WalletOpener opener() {

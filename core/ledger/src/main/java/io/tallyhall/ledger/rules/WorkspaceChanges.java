@@ -11,7 +11,6 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.command.WorkspaceCommand;
-import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitBounds;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -27,20 +26,20 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link WorkspaceCommand}: all of it, or nothing. */
-final class WorkspaceChanges {
+public class WorkspaceChanges {
   private final LedgerState ledger;
   private final WorkspaceCommand command;
 
   /** Whether it makes the waiting change, which applies as of its own instant. */
   private final boolean hasWaited;
 
-  private final long nowMs;
+  protected final long nowMs;
   private Account account;
 
   /** What the command lacked, if it could not be judged. */
   private Outcome lacking = Outcome.Plain.NO_PERIOD;
 
-  WorkspaceChanges(LedgerState ledger, Account account, WorkspaceCommand command) {
+  protected WorkspaceChanges(LedgerState ledger, Account account, WorkspaceCommand command) {
     this.ledger = ledger;
     this.account = account;
     this.command = command;
@@ -96,9 +95,9 @@ final class WorkspaceChanges {
   private @Nullable Answer make() {
     Transition transition =
         command.transition(
-            ChangeRule.of(ledger.usesFormat7()), account.limitSet(), nowMs, mayHaveHolds());
+            Rulebook.of(ledger).changeRule(), account.limitSet(), nowMs, mayHaveHolds());
     String refusal = transition.refusal();
-    if (refusal == null && ledger.usesFormat7()) {
+    if (refusal == null) {
       refusal = refusalByBounds(transition);
     }
     if (refusal != null) {
@@ -114,13 +113,9 @@ final class WorkspaceChanges {
       return null;
     }
     for (PlanLimit put : transition.puts()) {
-      Limit continued = transition.continuedBy(put);
       if (currentPeriod(put) == null) {
         return null;
-      } else if (account.credits().isOnItsWayTo(put.name(), nowMs)
-          || (!ledger.usesFormat7()
-              && !account.caps().countedFor(put, continued, nowMs).stream()
-                  .allMatch(this::knowsUsage))) {
+      } else if (mustWait(account, put, transition)) {
         lacking = Outcome.Plain.SHORT;
         return null;
       }
@@ -131,20 +126,28 @@ final class WorkspaceChanges {
       }
       transition.deletes().forEach(name -> editor().delete(name));
       transition.puts().forEach(put -> put(put, transition.continuedBy(put)));
-      if (ledger.usesFormat7() && transition.settings().life().isForgotten()) {
-        ledger.purgedPeriods().note(account, nowMs);
+      if (transition.settings().life().isForgotten()) {
+        notePurge(account);
       }
       edit().define(transition.settings());
       unsettled.forEach(this::endCut);
       if (transition.settings().life().isDeleted()) {
-        account.caps().endCredit(nowMs);
+        Rulebook.of(ledger).oldCredit().endAll(account, nowMs);
         new WalletChanges(ledger, account).endAllCredit();
       }
     }
     return transition.settings().view();
   }
 
-  private @Nullable String refusalByBounds(Transition transition) {
+  protected boolean mustWait(Account home, PlanLimit put, Transition transition) {
+    return home.credits().isOnItsWayTo(put.name(), nowMs);
+  }
+
+  protected void notePurge(Account home) {
+    ledger.purgedPeriods().note(home, nowMs);
+  }
+
+  protected @Nullable String refusalByBounds(Transition transition) {
     LimitBounds bounds = new LimitBounds(account.limitSet(), ledger.usesFormat8());
     for (PlanLimit put : transition.puts()) {
       Period current = currentPeriod(put);
@@ -168,7 +171,7 @@ final class WorkspaceChanges {
     account.touch(budget.limit(), budget.periodStartMs()).endCut(account.roomVersion());
   }
 
-  private boolean knowsUsage(Budget budget) {
+  protected boolean knowsUsage(Budget budget) {
     return account.knowsUsage(budget.limit(), budget.periodStartMs(), command.grounds().at(nowMs));
   }
 
@@ -206,7 +209,7 @@ final class WorkspaceChanges {
   }
 
   private LimitEditor editor() {
-    return new LimitEditor(ledger, edit(), ResizeRule.CUT_FALLS);
+    return Rulebook.of(ledger).limitEditor(ledger, edit(), ResizeRule.CUT_FALLS);
   }
 
   private Account edit() {

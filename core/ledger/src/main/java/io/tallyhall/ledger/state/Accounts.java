@@ -14,8 +14,6 @@ import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.SoftHolds;
 import io.tallyhall.ledger.command.RestoreItem;
-import io.tallyhall.ledger.limits.ChangeRule;
-import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.table.PagedMap;
 import java.util.ArrayList;
@@ -292,16 +290,8 @@ public final class Accounts implements LedgerPart<Accounts> {
         ledger.bounds().last(),
         ledger.generation(),
         ledger.timeMs(),
-        ChangeRule.of(ledger.usesFormat7()));
-    if (ledger.usesFormat8()) {
-      AccountShares.boundKnownWork(home);
-    } else {
-      for (Limit limit : home.limitSet().limits()) {
-        home.periods(limit.id())
-            .unpacked()
-            .forEach(it -> it.boundOverageAsEarlier(ledger.usesFormat7()));
-      }
-    }
+        ledger.edition().changeRule());
+    ledger.edition().boundAbsorbed(home);
     measure(home);
     image.absorbedInto(home);
   }

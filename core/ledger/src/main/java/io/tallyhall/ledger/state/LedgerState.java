@@ -6,15 +6,16 @@ import io.tallyhall.ledger.budget.Allowance;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.command.RecordSink;
-import io.tallyhall.ledger.limits.Blame;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The replicated state of one range: its parts, its time and its format. It knows no rule. */
 public final class LedgerState {
 
   private final RecordSink records;
+  private final Function<LedgerState, Edition> editions;
   private final Accounts accounts;
   private final Holds holds;
   private final Claims claims;
@@ -44,10 +45,12 @@ public final class LedgerState {
   /** Of the entry that is being applied, so no image has it. */
   private int entryVersion;
 
-  public LedgerState(Bounds bounds, RecordSink records) {
+  /** {@code editions} gives the rules for the format that a ledger has reached. */
+  public LedgerState(Bounds bounds, RecordSink records, Function<LedgerState, Edition> editions) {
     this(
         bounds,
         records,
+        editions,
         new Accounts(),
         new Holds(),
         new Claims(),
@@ -62,6 +65,7 @@ public final class LedgerState {
   private LedgerState(
       Bounds bounds,
       RecordSink records,
+      Function<LedgerState, Edition> editions,
       Accounts accounts,
       Holds holds,
       Claims claims,
@@ -73,6 +77,7 @@ public final class LedgerState {
       PurgedPeriods purgedPeriods) {
     this.bounds = bounds;
     this.records = records;
+    this.editions = editions;
     this.accounts = accounts;
     this.holds = holds;
     this.claims = claims;
@@ -250,16 +255,13 @@ public final class LedgerState {
     return generation;
   }
 
-  /**
-   * Whether a late verdict's key is remembered from its copy on, a hold may end in a period that
-   * home has forgotten, and a commit that is short stays with its hold.
-   */
-  public boolean allowsForOutages() {
-    return entryVersion >= 5;
+  public int entryVersion() {
+    return entryVersion;
   }
 
-  public Blame blame() {
-    return entryVersion >= 4 ? Blame.LAST_TO_RESET : Blame.FIRST;
+  /** The rules that apply now. */
+  public Edition edition() {
+    return editions.apply(this);
   }
 
   /** Ignores an earlier stamp, which a new leader with a slow clock may give. */
@@ -289,6 +291,7 @@ public final class LedgerState {
           new LedgerState(
               child,
               records,
+              editions,
               accounts.cut(this, child, next),
               holds.cut(this, child, next),
               claims.cut(this, child, next),

@@ -97,9 +97,7 @@ public final class Subjects extends TablePart<Subjects> {
   public void store(SubjectRow row, LimitSet limitSet, LedgerState ledger) {
     row.repay(limitSet, ledger.claims().ofParties());
     row.dropStale(limitSet, ledger.timeMs());
-    if (!ledger.usesFormat7()) {
-      row.squeeze(limitSet);
-    }
+    ledger.edition().shorten(row, limitSet);
     if (row.isEmpty()) {
       table.remove(row.position());
     } else if (!put(row, row.dueMs(limitSet, ledger.timeMs()))) {

@@ -1,5 +1,12 @@
-package io.tallyhall.ledger.budget;
+package io.tallyhall.ledger.earlier;
 
+import io.tallyhall.ledger.budget.Adjustments;
+import io.tallyhall.ledger.budget.Credit;
+import io.tallyhall.ledger.budget.Credits;
+import io.tallyhall.ledger.budget.KeyedAmounts;
+import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.budget.Rollover;
+import io.tallyhall.ledger.budget.Spending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +15,7 @@ import java.util.Map;
  * The pools of an old period and the current one, once the old one has handed on what it does not
  * need.
  */
-public record CreditCarryover(Pool from, Pool to) {
+record CreditCarryover(Pool from, Pool to) {
   /**
    * Under this key, which no grant has, a period notes how much of what it lent was its own size.
    */
@@ -20,7 +27,7 @@ public record CreditCarryover(Pool from, Pool to) {
    * @param forGood whether no hold or refund could still give some back
    * @param round see {@link Credits#handedOnInRound}
    */
-  public static CreditCarryover of(
+  static CreditCarryover of(
       Spending old, long idlePeriods, Pool current, boolean forGood, long round, long nowMs) {
     Pool pool = old.pool();
     Rollover rule = pool.credits().rollover();

@@ -1,15 +1,13 @@
-package io.tallyhall.ledger.rules;
+package io.tallyhall.ledger.earlier;
 
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Credit;
-import io.tallyhall.ledger.budget.CreditCarryover;
 import io.tallyhall.ledger.budget.CreditPools.Place;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Spending;
@@ -17,6 +15,7 @@ import io.tallyhall.ledger.command.CreditCommand;
 import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.rules.WalletChanges;
 import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.LedgerState;
 import java.util.List;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * A take-back has begun even then, and comes out {@code DONE} if this command began it.
  */
 final class CreditChanges {
-  static final Answer ROLLOVER_STAYS =
-      new Answer.Refused(Status.INVALID, "key: what has rolled over cannot be taken back");
 
   private final Accounts accounts;
   private final CreditCommand command;
@@ -50,9 +47,9 @@ final class CreditChanges {
     if (known != null && known.isTakenBack()) {
       return answer(known.takenBack(), true);
     } else if (known != null && known.isRollover()) {
-      return new Outcome.Changed(ROLLOVER_STAYS, 0);
+      return new Outcome.Changed(WalletChanges.ROLLOVER_STAYS, 0);
     } else if (!key.isEmpty() && having(key).isEmpty()) {
-      return new Outcome.Changed(noSuchGrant(command.name()), 0);
+      return new Outcome.Changed(WalletChanges.noSuchGrant(command.name()), 0);
     } else if (!account.credits().withGrants(command.name()).stream()
         .allMatch(this::hasHeirsPeriod)) {
       return Outcome.Plain.NO_PERIOD;
@@ -84,11 +81,6 @@ final class CreditChanges {
 
     Credit taken = account.credits().get(command.name(), key);
     return answer(taken == null ? 0 : taken.takenBack(), !begins);
-  }
-
-  static Answer noSuchGrant(String name) {
-    return new Answer.Refused(
-        Status.NOT_FOUND, "the limit " + name + " has no grant under this key");
   }
 
   private List<Place> places() {

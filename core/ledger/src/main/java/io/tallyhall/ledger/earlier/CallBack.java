@@ -1,22 +1,27 @@
-package io.tallyhall.ledger.budget;
+package io.tallyhall.ledger.earlier;
 
 import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.CreditPools.Place;
+import io.tallyhall.ledger.budget.Evidence;
+import io.tallyhall.ledger.budget.LimitKind;
+import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Limit;
 
 /**
  * Fetches credit that has moved on back into a hold's period, before that hold grows or is
  * exceeded. Home does so only once it knows what a sole holder would fetch.
  */
-public record CallBack(Account home, Evidence evidence, long nowMs) {
-  public enum Result {
+record CallBack(Account home, Evidence evidence, long nowMs) {
+  enum Result {
     NOTHING,
     MOVED,
     /** The heir's budget must be gathered first, or other credit must move. */
     UNKNOWN
   }
 
-  public static Evidence withAllThatIsLent(Evidence evidence) {
+  static Evidence withAllThatIsLent(Evidence evidence) {
     return (account, limit, own) ->
         Math.min(evidence.room(account, limit, own), Rules.MAX_AMOUNT)
             + own.pool().credits().mostToCallBack();
@@ -26,7 +31,7 @@ public record CallBack(Account home, Evidence evidence, long nowMs) {
    * For a hold that was admitted at {@code timeMs}, with figures as {@link LimitKind#need} takes
    * them.
    */
-  public Result cover(int limit, long timeMs, Use use, long held, long asked) {
+  Result cover(int limit, long timeMs, Use use, long held, long asked) {
     Allotment old = home.periods(limit).find(timeMs);
     if (home.kind(limit).isCovered(held, asked)
         || old == null
