@@ -27,6 +27,7 @@ class SimulateCommandTest {
         .contains("backup (later run) killed", "backup of the restored cluster", "salvage finished")
         .contains("restore killed", "restore --work finished", "restored usage checked exactly")
         .contains("restore refused to guess", "restore --work --accept-guesses finished")
+        .contains("allowance of calls was spent", "allowance of changes was spent")
         .contains("so it can open no hold", "expired holds are being")
         .contains("CHARGE TOO_OLD", "with a shortfall", "replica dropped", "200 seeds, 0 failed");
   }

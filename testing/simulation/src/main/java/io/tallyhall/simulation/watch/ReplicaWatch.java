@@ -3,6 +3,7 @@ package io.tallyhall.simulation.watch;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.audit.limits.AuditedPeriod;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.range.RangeMachine.Balance;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.simulation.history.LoggedPeriods;
@@ -30,11 +31,18 @@ public final class ReplicaWatch {
     boolean absorbed;
   }
 
+  /** A growth at home takes two steps: it is tried alone, and then as a claim. */
+  private static final int FEWEST_CALLS = 2;
+
+  /** A change follows the commands that prepare it. */
+  private static final int FEWEST_CHANGES = 4;
+
   final World world;
   private final LoggedPeriods periods;
   private final Map<String, Lineage> lineages = new HashMap<>();
   private final Conservation conservation = new Conservation();
   private boolean used;
+  private boolean hasSmallAllowances;
 
   public ReplicaWatch(World world, LoggedPeriods periods) {
     this.world = world;
@@ -68,6 +76,28 @@ public final class ReplicaWatch {
         return watch(host, ranges.aside());
       }
     };
+  }
+
+  /** Before any node starts. Entries then put steps off, as they do for thousands of grants. */
+  public void shrinkAllowances() {
+    hasSmallAllowances = true;
+  }
+
+  void prepare(LedgerState ledger) {
+    if (hasSmallAllowances) {
+      ledger.callAllowance().fitOnly(FEWEST_CALLS);
+      ledger.changeAllowance().fitOnly(FEWEST_CHANGES);
+    }
+  }
+
+  /** After an entry. */
+  void noteAllowances(LedgerState ledger) {
+    if (ledger.callAllowance().isSpentByAny()) {
+      world.reached("an entry's allowance of calls was spent");
+    }
+    if (ledger.changeAllowance().isSpentByAny()) {
+      world.reached("an entry's allowance of changes was spent");
+    }
   }
 
   /** Whether any range has been given a time. */

@@ -36,6 +36,7 @@ final class WatchedRange implements StateMachine {
     this.range = (RangeMachine) range;
     this.lineage = lineage;
     this.steps = steps;
+    watch.prepare(this.range.ledger().state());
   }
 
   @Override
@@ -43,6 +44,7 @@ final class WatchedRange implements StateMachine {
     int[] commands = {0};
     range.apply(command, proposal, () -> meetAnyBug(commands[0]++));
     watch.noteTime(range.ledger().state().timeMs());
+    watch.noteAllowances(range.ledger().state());
     if (proposal != null && range.hasPendingClaims()) {
       host.reached(FaultPoint.PENDING_CLAIM);
     }
