@@ -10,6 +10,7 @@ A model that had not written these parts read them, and then used them on real p
 | Two ids shared a key | Ids that differed only in half a surrogate pair had the same hash. It said that 4 lines were billed, and 3 were. | Such an id is rejected. |
 | A good time was rejected | Without quotes, `1800000000.000` was read back as `1.8E+9`. That hits one line in 10,000. | The zeros are kept. |
 | A mistyped log billed nothing, and exited 0 | A state folder that a service manager had made counted as one in use. | Only a folder with progress does. |
+| `--rotated` with a folder matched nothing | It was taken as a pattern for the folder's own name, and `/` gave a stack trace. | It is refused. |
 | The manual's advice for `too_old` billed twice | It said to bill a line again if the feed lacks its key. By the manual's own words, the feed forgets a row with its key. | It now asks for the reader's own copy of the feed. |
 | A restore dropped billed lines, and the manual did not say so | 7 of 10 lines were billed afterwards, since the command had passed the other 3. | The manual has the steps, which gave 10 of 10. They are done by hand. |
 | A user could name the subject | nginx takes `$remote_user` from the request, and checks it only under `auth_basic`. This was found by reading. | The shipped log's comment says what to log instead. |
@@ -37,9 +38,10 @@ The other 36 had been written to connections that the kernel had accepted, and t
 ## What held
 
 - Real nginx with two workers and real logrotate ran for 90 s, with 34 rotations, users who hung up, and an application that kept stopping. Two copies of `bill-log` were killed 32 times, and one lost its state folder at random. The application read 6,258 requests, and 6,258 lines were billed. 844 charges were withdrawn, and the 8 that stayed beyond those read equal the connections that were reset.
+- Each line was billed once after failed writes to the state folder, after a log was emptied and grew past its old size, after a rotated file's inode got other lines, and from files with a BOM, CRLF or two gzip members. A suspended workspace's lines were billed. A deleted one's were named, and held up no others.
 - In 300 random stories of grants, charges, holds, records and refunds within one period, `overage` was exactly the work that neither the size nor credit had paid for. Eight more stories had take-backs, an expiry and replaced limits.
 - The webhook ignored a `Retry-After` that was negative, a word, a fraction or on a redirect. It kept a date and a number, took 400 digits without harm, and sent at once to a new URL.
 - In Chromium, grants with ids such as `..`, `#12/a?b=%2F+c` and HTML were made once and shown as text, and the first two were taken back. A plain grant's id still replayed in a later period, and after its limit was replaced.
 - In a cluster of one new node and two of 0.7.0, the old and new Java and Python clients and the new TypeScript client all ran scopes and got denials. A node of 0.7.0 gives no wait, so until the upgrade ends, a missing wait does not mean that none helps.
 
-A full disk under the state folder, reused inodes and a backlog of 1 GiB were only read about in the code and its unit tests.
+A backlog of 1 GiB, a stalled workspace and a revoked token were not run. Their code and unit tests were read.

@@ -40,6 +40,12 @@ public final class LogListing {
   public LogListing(Path log, List<Path> rotated) {
     this.log = log.toAbsolutePath().normalize();
     this.rotated = rotated.stream().map(each -> each.toAbsolutePath().normalize()).toList();
+    for (Path glob : rotated) {
+      if (Files.isDirectory(glob)) {
+        throw new IllegalArgumentException(
+            glob + " is a folder; name the files in it, as in " + glob.resolve("tallyhall*"));
+      }
+    }
   }
 
   Path log() {

@@ -155,11 +155,15 @@ final class StateFolder implements Closeable {
   /** Different threads may replace different batches. */
   void replaceBatch(Path batch, List<WaitingLine> lines) throws IOException {
     long before = sizeOf(batch);
-    if (lines.isEmpty()) {
-      Files.delete(batch);
-      DurableFiles.sync(waitingFolder);
-    } else {
-      DurableFiles.replace(batch, JSON.writeValueAsString(lines));
+    try {
+      if (lines.isEmpty()) {
+        Files.delete(batch);
+        DurableFiles.sync(waitingFolder);
+      } else {
+        DurableFiles.replace(batch, JSON.writeValueAsString(lines));
+      }
+    } catch (IOException e) {
+      throw cannotWrite(e);
     }
     waitingBytes.addAndGet(sizeOf(batch) - before);
   }

@@ -368,6 +368,12 @@ class LogFollowerTest {
   }
 
   @Test
+  void aFolderIsNoGlobOfRotatedFiles() {
+    assertThatThrownBy(() -> new LogListing(log, List.of(folder)))
+        .hasMessageContaining("is a folder; name the files");
+  }
+
+  @Test
   void aHugeLineTakesLittleRoom() throws Exception {
     append(log, "x".repeat(4 << 20) + "\n" + lines(1));
 
