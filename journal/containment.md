@@ -58,6 +58,8 @@ That needs a list of the open calls, which costs each call one small object. Its
 
 A decoder checks more than an encoder does, so a bug can write a state that no start can load. That would keep every node down after the next power cut. Such a replica starts as stopped, and each checkpoint carries its bytes on unread.
 
+[Later checks](checks-of-0.8-faults.md) found that this did not always bound the log, and gave such a state a backup.
+
 ## Not hiding bugs
 
 Tests that noticed a dead node would now notice nothing. So containment is a policy of the environment, and the default rethrows. The simulation outlives only the exception that it planted, and a node with `-ea` outlives none.

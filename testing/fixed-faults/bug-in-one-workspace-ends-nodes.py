@@ -20,7 +20,6 @@ from harness import (
     first_range,
     put,
     require,
-    settle,
     split,
     tallyhall,
     usage,
@@ -60,8 +59,9 @@ def restart_all(keys):
     nodes.wait_ready()
 
 
-def open_holds(workspace):
-    return settle("GET", f"/v1/workspaces/{workspace}/holds")["holds"]
+def holds_nothing(workspace):
+    answer = call("GET", f"/v1/workspaces/{workspace}/usage")
+    return answer["status"] == "ok" and answer["usage"][0]["held"] == 0
 
 
 def expect(what, holds, seen=""):
@@ -176,8 +176,8 @@ require(len(beside) > 1, "no workspaces share a range")
 for workspace in ("unswept", *beside):
     put(workspace, 100)
     batch("reserve", workspace, ["a", "b"], amounts={"t": 1}, ttl_ms=1000)
-swept = eventually(lambda: not any(open_holds(workspace) for workspace in beside), 20)
-require(open_holds("unswept"), "the agent let the holds be swept")
+swept = eventually(lambda: all(holds_nothing(workspace) for workspace in beside), 20)
+require(not holds_nothing("unswept"), "the agent let the holds be swept")
 expect("holds that cannot be swept keep no other workspace's open", swept)
 
 used = usage("victim")["used"]

@@ -18,7 +18,9 @@ import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.StateMachine;
 import io.tallyhall.storage.KeyRecords;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -210,6 +212,24 @@ class ContainmentTest {
     rig.pass(2_000);
 
     assertThat(told).containsAll(WORKSPACES);
+  }
+
+  @Test
+  void aMergeThatCannotBeJudgedIsPutOff() {
+    Rig rig = containing(Rig.withLimit(100, 1));
+    var neighbour =
+        (StateMachine)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {StateMachine.class},
+                (_, _, _) -> {
+                  throw new Bug();
+                });
+
+    assertThat(rig.ranges.getFirst().machine.mayAbsorb(neighbour)).isFalse();
+
+    assertThat(rig.service.containedFaults()).isOne();
+    assertThat(rig.charge("k", 1).status()).isEqualTo(Status.ALLOWED);
   }
 
   @Test
