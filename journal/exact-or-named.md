@@ -50,4 +50,5 @@ A line that cannot be replayed used to refuse the whole restore, and an assertio
 A merge changes rows and accounts as it goes, so a workspace that throws cannot simply be tried again. The check before a restore already merges everything once, so it notes the failure and merges again with less: without that workspace's lines, then without its credit, then without the workspace. A sound backup costs nothing more.
 This could hide a bug of the restore from our own tests. So the simulation and the random tests fail if anything is left out, except a grant that a wrong clock dates beside its limit.
 
-Unknown fields in a log of work used to be ignored. The feed's rows then read as work, and a refund's row as a repeat of its charge. Refusing only the feed's `type` would have left a `status` of `denied`, or a misspelt `subject`, so every unknown field is refused.
+The feed's rows used to read as work, and a refund's row as a repeat of its charge. We first refused every unknown field, which also refused logs that followed the manual of 0.7.0.
+[The checks of this work](checks-of-0.8-restore.md) narrowed that, and closed several gaps in the proofs.

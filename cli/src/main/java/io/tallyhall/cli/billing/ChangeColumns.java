@@ -61,7 +61,7 @@ final class ChangeColumns implements CsvColumns {
   }
 
   @Override
-  public @Nullable String objectionTo(String name, List<String> header) {
+  public @Nullable String objectionTo(String name) {
     return FIELDS.contains(name) ? null : "is not one of " + String.join(", ", FIELDS);
   }
 

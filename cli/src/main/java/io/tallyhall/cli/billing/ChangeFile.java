@@ -79,7 +79,9 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone, Map<String, Lo
       return new LoggedChange.KnownPeriod(workspace, name, period);
     }
     if (!WorkFile.partyOf(fields).isNone()) {
-      return new LoggedChange.OfOverride(place, override(op, fields), timeMs(log, fields, "time"));
+      long timeMs = timeMs(log, fields, "time");
+      return new LoggedChange.OfOverride(
+          place, override(op, fields), sentAtMs(log, fields, timeMs), timeMs);
     }
     Request.OnWorkspace request =
         switch (op) {

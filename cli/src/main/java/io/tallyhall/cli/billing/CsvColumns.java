@@ -21,7 +21,7 @@ interface CsvColumns {
   boolean isRead(String name, List<String> header);
 
   /** Why a column that is read cannot have this name; null if it can. */
-  @Nullable String objectionTo(String name, List<String> header);
+  @Nullable String objectionTo(String name);
 
   /** Whether a spreadsheet could have changed such a cell unnoticed. */
   boolean isFreeText(String name);

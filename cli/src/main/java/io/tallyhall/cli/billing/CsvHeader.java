@@ -59,7 +59,7 @@ record CsvHeader(CsvColumns columns, int line, String separator, List<String> na
   private void checkNames() {
     for (String name : names) {
       if (columns.isRead(name, names)) {
-        String objection = columns.objectionTo(name, names);
+        String objection = columns.objectionTo(name);
         if (objection != null) {
           throw problem(line, "the column " + LimitRow.quoted(name) + " " + objection);
         }

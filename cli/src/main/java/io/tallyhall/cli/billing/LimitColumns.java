@@ -29,7 +29,7 @@ final class LimitColumns implements CsvColumns {
   }
 
   @Override
-  public @Nullable String objectionTo(String name, List<String> header) {
+  public @Nullable String objectionTo(String name) {
     return LimitRow.FIELDS.contains(name)
         ? null
         : "is not one of %s; delete it, or name it notes"

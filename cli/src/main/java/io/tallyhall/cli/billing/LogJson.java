@@ -8,6 +8,7 @@ import io.tallyhall.api.InvalidRequestException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,7 +16,7 @@ import java.util.stream.Collectors;
 
 /** Reads a log in JSON: one object after another, or a list of them. */
 final class LogJson {
-  private static final WorkColumns COLUMNS = new WorkColumns();
+  private static final WorkColumns COLUMNS = new WorkColumns(new HashSet<>());
 
   private LogJson() {}
 
@@ -81,7 +82,7 @@ final class LogJson {
         item.propertyStream().map(Map.Entry::getKey).map(columns::canonical).toList();
     for (Map.Entry<String, JsonNode> field : item.properties()) {
       String name = columns.canonical(field.getKey());
-      String objection = columns.isRead(name, names) ? columns.objectionTo(name, names) : null;
+      String objection = columns.isRead(name, names) ? columns.objectionTo(name) : null;
       if (objection != null) {
         throw LimitRow.bad("field", name, objection);
       } else if (name.equals("amounts")) {

@@ -6,15 +6,21 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of a line of work. Where some are plainly amounts, an unknown field is refused, since
- * it may change what the line means. Otherwise each other field is a meter.
+ * The fields of a line of work. Where some are plainly amounts, a caller's other fields are
+ * ignored. Otherwise each other field is a meter, so that a misspelt one cannot go unbilled.
+ *
+ * @param ignored gets the names of those fields
  */
-final class WorkColumns implements CsvColumns {
+record WorkColumns(Set<String> ignored) implements CsvColumns {
   static final String PER_METER = "amounts.";
   static final String PER_LABEL = "labels.";
   static final String SHORTFALL = "shortfall";
   static final String LABELS = "labels";
   static final String ANSWERED = "answered";
+
+  // These two are read only to refuse a line that is no piece of work.
+  static final String STATUS = "status";
+  static final String TYPE = "type";
 
   private static final List<String> REQUIRED = List.of("workspace", "key", "time");
   private static final Set<String> FIXED =
@@ -94,26 +100,21 @@ final class WorkColumns implements CsvColumns {
 
   @Override
   public boolean isRead(String name, List<String> header) {
-    return !name.isEmpty() && (!LimitRow.NOTES.contains(name) || meterOf(name, header) != null);
-  }
-
-  @Override
-  public @Nullable String objectionTo(String name, List<String> header) {
-    if (name.matches("time.?zone")) {
-      return "is not read; put the offset in each time";
-    }
     boolean isKnown =
         FIXED.contains(name)
             || name.equals(ANSWERED)
             || name.startsWith(PER_LABEL)
             || isShortfall(name, header)
             || meterOf(name, header) != null;
-    if (isKnown) {
-      return null;
+    if (!isKnown && !name.isEmpty() && !LimitRow.NOTES.contains(name)) {
+      ignored.add(name);
     }
-    return header.contains("type") && header.contains("id")
-        ? "belongs to a row of the feed, which is no log of work: its refunds and late reports would be taken for repeats"
-        : "is no field of a line of work, and could change what it means; remove it, or move it into notes";
+    return isKnown || name.equals(STATUS) || (name.equals(TYPE) && header.contains("id"));
+  }
+
+  @Override
+  public @Nullable String objectionTo(String name) {
+    return name.matches("time.?zone") ? "is not read; put the offset in each time" : null;
   }
 
   @Override

@@ -3,11 +3,13 @@ package io.tallyhall.cli.billing;
 import static io.tallyhall.cli.billing.LogFile.given;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Labels;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
 import io.tallyhall.restore.WorkLine;
 import java.nio.file.Path;
 import java.time.ZoneId;
@@ -15,7 +17,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +30,16 @@ import org.jspecify.annotations.Nullable;
  * @param thousands the mark between thousands, or empty if it is not known
  * @param zone of the times that have no offset, if it is known
  * @param slacksMs is filled as for a {@link LogFile}
+ * @param ignored gets the names of the caller's own fields
  */
-public record WorkFile(String thousands, @Nullable ZoneId zone, Map<String, Long> slacksMs) {
+public record WorkFile(
+    String thousands, @Nullable ZoneId zone, Map<String, Long> slacksMs, Set<String> ignored) {
+  private static final int MOST_NAMES = 50;
+
+  public WorkFile(String thousands, @Nullable ZoneId zone, Map<String, Long> slacksMs) {
+    this(thousands, zone, slacksMs, new TreeSet<>());
+  }
+
   public WorkFile(String thousands, @Nullable ZoneId zone) {
     this(thousands, zone, new HashMap<>());
   }
@@ -35,8 +49,16 @@ public record WorkFile(String thousands, @Nullable ZoneId zone, Map<String, Long
     return LogFile.read(file, this::parse);
   }
 
+  /** The first few, for a message. */
+  public String namesOfIgnored() {
+    return ignored.stream()
+        .limit(MOST_NAMES)
+        .map(LimitRow::quoted)
+        .collect(Collectors.joining(", "));
+  }
+
   List<WorkLine> parse(String name, String text) {
-    LogFile log = new LogFile(new WorkColumns(), zone, slacksMs);
+    LogFile log = new LogFile(new WorkColumns(ignored), zone, slacksMs);
     return log.parse(name, text, (place, fields) -> lineOf(log, place, fields));
   }
 
@@ -56,6 +78,7 @@ public record WorkFile(String thousands, @Nullable ZoneId zone, Map<String, Long
                   given(fields, "op"),
                   "must be charge, commit, report, record, release or refund");
         };
+    refuseWhatIsNoWork(op, fields);
     Amounts amounts = amounts(fields);
     return new WorkLine(
         place,
@@ -69,6 +92,35 @@ public record WorkFile(String thousands, @Nullable ZoneId zone, Map<String, Long
         op != Op.RELEASE && isUnanswered(fields),
         partyOf(fields),
         labels(fields));
+  }
+
+  /** A caller's own words in these fields mean nothing here, but the cluster's do. */
+  private static void refuseWhatIsNoWork(Op op, Map<String, String> fields) {
+    String type = fields.getOrDefault(WorkColumns.TYPE, "");
+    if (Stream.of(FeedRow.Type.values()).anyMatch(it -> it.name().equalsIgnoreCase(type))) {
+      throw LimitRow.bad(
+          WorkColumns.TYPE,
+          type,
+          "belongs to a row of the feed, which is no log of work: its refunds and late reports would be taken for repeats");
+    }
+    String word = fields.getOrDefault(WorkColumns.STATUS, "");
+    for (Status status : Status.values()) {
+      if (status.name().equalsIgnoreCase(word) && !mayAnswer(status, op, isUnanswered(fields))) {
+        throw LimitRow.bad(
+            WorkColumns.STATUS, word, "does not bill this line; remove the line, or give its op");
+      }
+    }
+  }
+
+  private static boolean mayAnswer(Status status, Op op, boolean isUnanswered) {
+    return op == Op.RELEASE
+        || switch (status) {
+          case OK, ALLOWED, COMMITTED, FOUND -> true;
+          case REPORTED -> op == Op.REPORT;
+          case REFUNDED -> op == Op.REFUND;
+          case BUSY, MOVING, UNKNOWN -> isUnanswered;
+          default -> false;
+        };
   }
 
   static Party partyOf(Map<String, String> fields) {

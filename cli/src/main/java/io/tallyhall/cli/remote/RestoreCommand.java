@@ -146,6 +146,8 @@ public final class RestoreCommand extends RemoteCommand {
     if (work.isEmpty() && !workFiles.isEmpty()) {
       // A finished restore cannot be given work later.
       throw new IllegalArgumentException("--work holds no work; leave it out if that is right");
+    } else if (!reader.ignored().isEmpty()) {
+      err().println("These fields of --work are ignored: " + reader.namesOfIgnored());
     }
     return new Restore.Options(
         work,

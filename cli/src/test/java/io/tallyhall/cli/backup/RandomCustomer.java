@@ -91,6 +91,10 @@ final class RandomCustomer extends RandomWorkspace {
   private final List<Held> holds = new ArrayList<>();
   private final List<Held> streams = new ArrayList<>();
   private final boolean isBusy;
+  private final List<String> hiddenHolds = new ArrayList<>();
+  private boolean hidesHolds;
+  private boolean works = true;
+  private boolean changesThings = true;
 
   /**
    * @param isBusy whether it has more habits, overlapping holds, and PUTs of only a size
@@ -113,8 +117,44 @@ final class RandomCustomer extends RandomWorkspace {
 
   void step() {
     noteBoundaries();
+    if (hidesHolds && random.nextInt(3) > 0) {
+      hideOrReleaseAHold();
+    }
     act();
     noteBoundaries();
+  }
+
+  /** From now on it has large holds that are in no log. Some customers then do little else. */
+  void hideHolds() {
+    hidesHolds = true;
+    int kind = random.nextInt(4);
+    works = kind != 0;
+    changesThings = kind != 1;
+  }
+
+  void releaseHiddenHolds() {
+    while (!hiddenHolds.isEmpty()) {
+      ask(Decide.release(workspace, hiddenHolds.removeFirst()));
+    }
+  }
+
+  private void hideOrReleaseAHold() {
+    if (!hiddenHolds.isEmpty() && random.nextInt(3) == 0) {
+      ask(Decide.release(workspace, hiddenHolds.remove(random.nextInt(hiddenHolds.size()))));
+      return;
+    }
+    usage().stream()
+        .mapToLong(row -> row.limit() - row.used() - row.held())
+        .min()
+        .ifPresent(
+            room -> {
+              Amounts size = tokens(Math.max(1, pick(room, room / 2, 50L, 400L)));
+              Decide reserve = Decide.reserve(workspace, newKey(), size, LONGEST_HOLD_MS);
+              if (ask(attributed(reserve)) instanceof Answer.Allowed) {
+                hasLargeHolds = true;
+                hiddenHolds.add(reserve.key());
+              }
+            });
   }
 
   /** Earlier periods are empty, and no log says whether the workspace had them. */
@@ -149,11 +189,16 @@ final class RandomCustomer extends RandomWorkspace {
   }
 
   private void act() {
-    if (random.nextInt(isBusy ? 8 : 5) < 2) {
+    if (works && random.nextInt(isBusy ? 8 : 5) < 2) {
       spend();
       return;
     }
-    switch (pick(habits)) {
+    Habit habit = pick(habits);
+    boolean isWork = EnumSet.of(Habit.HOLDS, Habit.STREAMS, Habit.REFUNDS).contains(habit);
+    if (isWork ? !works : !changesThings) {
+      return;
+    }
+    switch (habit) {
       case PLANS -> changePlan();
       case ANCHORS ->
           edit(

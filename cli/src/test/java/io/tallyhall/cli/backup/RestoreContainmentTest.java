@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
@@ -71,6 +73,31 @@ class RestoreContainmentTest {
 
     assertThat(result.undetermined()).extracting(Undetermined::workspace).containsOnly("odd");
     assertThat(figures(copy, "odd", rig.nowMs())).containsExactly(47L, 0L, 0L);
+  }
+
+  @Test
+  void soDoLinesThatCannotBeOneCall() throws IOException {
+    work.add(new WorkLine("line 8", "odd", "twice", tokens(5), rig.nowMs(), Op.CHARGE));
+    work.add(
+        new WorkLine(
+            "line 9",
+            "odd",
+            "twice",
+            tokens(5),
+            rig.nowMs(),
+            Op.RECORD,
+            true,
+            tokens(5),
+            false,
+            Party.NONE,
+            Labels.NONE));
+    MemoryAccess copy = rig.newCluster(0);
+
+    Restore.Result result = rig.restore(copy, RestoreRig.billing(work).guessing());
+
+    assertThat(result.leftOut()).extracting(LeftOut::what).containsExactly("line 9");
+    assertThat(figures(copy, "odd", rig.nowMs())).containsExactly(45L, 0L, 0L);
+    assertThat(figures(copy, "plain", rig.nowMs())).containsExactly(70L, 0L, 0L);
   }
 
   @ParameterizedTest

@@ -34,6 +34,9 @@ class RestoredCustomersTest {
   /** From this seed on, the customers are busy, and four times as many. */
   private static final int BUSY = 100_000;
 
+  /** From this seed on, and as far beyond {@link #BUSY}, large holds are in no log. */
+  private static final int HIDING = 50_000;
+
   private static final long MINUTE_MS = 60_000;
 
   private static final RandomRestores COMPARED = new RandomRestores();
@@ -45,8 +48,27 @@ class RestoredCustomersTest {
   static IntStream seeds() {
     return RandomRestores.seeds(
         IntStream.of(
-            15, 25, 26, 28, 39, 45, 53, 1_019, 1_175, 2_017, 2_066, 2_087, 3_068, 3_070, 4_059,
-            4_135, 4_168, BUSY));
+            15,
+            25,
+            26,
+            28,
+            39,
+            45,
+            53,
+            1_019,
+            1_175,
+            2_017,
+            2_066,
+            2_087,
+            3_068,
+            3_070,
+            4_059,
+            4_135,
+            4_168,
+            HIDING,
+            HIDING + 1,
+            HIDING + 18,
+            BUSY));
   }
 
   @AfterAll
@@ -77,8 +99,16 @@ class RestoredCustomersTest {
     Backup.take(old, folder, new Backup.Options(8_000_000, false, 0), random, _ -> {});
     customers.forEach(customer -> customer.note("BACKUP"));
     backedUpMs = old.cluster.clock().wallMillis();
-    run(old, random, rounds, customers);
+    boolean hidesHolds = seed % BUSY >= HIDING;
+    if (hidesHolds) {
+      customers.forEach(RandomCustomer::hideHolds);
+    }
+    run(old, random, hidesHolds ? rounds / 2 : rounds, customers);
     customers.forEach(RandomCustomer::finish);
+    if (hidesHolds) {
+      pass(random.nextLong(MINUTE_MS), old);
+      customers.forEach(RandomCustomer::releaseHiddenHolds);
+    }
 
     List<String> sent =
         customers.stream().flatMap(it -> before.alertsOf(it.workspace).stream()).toList();
@@ -163,8 +193,15 @@ class RestoredCustomersTest {
     long firstMs = customer.work.stream().mapToLong(WorkLine::timeMs).min().orElse(0);
     long loggedUntilMs =
         customers.indexOf(customer) % 2 == 0 ? Long.MAX_VALUE : Math.max(firstMs, backedUpMs);
+    // A release voids its key's reports, so it is logged if they are.
+    List<String> reported =
+        customer.work.stream().filter(it -> it.op() == Op.REPORT).map(WorkLine::key).toList();
     return customer.work.stream()
-        .filter(it -> it.op() != Op.RELEASE || it.timeMs() <= loggedUntilMs);
+        .filter(
+            it ->
+                it.op() != Op.RELEASE
+                    || it.timeMs() <= loggedUntilMs
+                    || reported.contains(it.key()));
   }
 
   private void compare(RandomCustomer customer, Map<String, Object> was, Map<String, Object> is) {

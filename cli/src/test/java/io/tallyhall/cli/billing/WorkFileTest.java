@@ -28,10 +28,10 @@ class WorkFileTest {
         "{`workspace`:`acme`,`key`:`k`,`amounts`:{`tokens`:1400},`time`:`2027-01-31T23:50:00Z`}\n\n",
         "[{`workspace`:`acme`,`key`:`k`,`amounts`:{`tokens`:1400.0},`time`:1801439400000}]",
         "{`workspace`:`acme`,`key`:`k`,`tokens`:`1400`,`timestamp`:1801439400.0004}",
-        "{`workspace`:`acme`,`key`:`k`,`amounts`:{`tokens`:1400},`notes`:{`id`:1},`time`:1,`decided_at`:1801439400}",
+        "{`workspace`:`acme`,`key`:`k`,`amounts`:{`tokens`:1400},`user`:{`id`:1},`time`:1,`decided_at`:1801439400}",
         "workspace,key,tokens,time\r\nacme,k,1400,2027-02-01T00:50:00+01:00\r\n",
         "Work done\n\nKey;Workspace;Time;Tokens;Notes\nk;acme;31.01.2027 23:50 UTC;1 400;fine\n;;;;",
-        "workspace,key,meter,amount,decided_at,notes\nacme,k,tokens,1400,1801439400,large",
+        "workspace,key,meter,amount,decided_at,model\nacme,k,tokens,1400,1801439400,large",
         "workspace\tkey\tamounts.tokens\tamounts.images\ttime\nacme\tk\t1400\t\t1801439400000000",
         "workspace,key,amounts,time\nacme,k,`{``tokens``: 1400}`,2027-01-31 23:50:00.000000+00"
       })
@@ -42,14 +42,29 @@ class WorkFileTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{`id`:`a1`,`type`:`chat`,`status`:200,`subjekt`:`ann`,`workspace`:`w`,`key`:`k`,`amounts`:{`t`:1},`time`:1801439400}",
+        "id,type,status,subjekt,workspace,key,amounts.t,time\na1,chat,allowed,ann,w,k,1,1801439400"
+      })
+  void aCallersOwnFieldsAreIgnoredAndListed(String text) {
+    var reader = new WorkFile("", null);
+
+    assertThat(reader.parse("log", text.replace('`', '"')))
+        .extracting(WorkLine::amounts)
+        .containsExactly(Amounts.of("t", 1));
+    assertThat(reader.ignored()).containsExactly("id", "status", "subjekt", "type");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '\'',
       value = {
         "{`id`:`a1`,`type`:`refunded`,`workspace`:`w`,`key`:`k`,`amounts`:{`t`:1},`time`:1801439400} | a row of the feed",
-        "'id,type,workspace,key,meter,amount,time\na1,charged,w,k,t,1,1801439400' | a row of the feed",
-        "{`status`:`denied`,`workspace`:`w`,`key`:`k`,`amounts`:{`t`:1},`time`:1801439400} | \"status\" is no field",
-        "'workspace,key,amounts.t,subjekt,time\nw,k,1,ann,1801439400' | \"subjekt\" is no field"
+        "'id,type,workspace,key,meter,amount,time\na1,billed,w,k,t,1,1801439400' | a row of the feed",
+        "{`status`:`denied`,`workspace`:`w`,`key`:`k`,`amounts`:{`t`:1},`time`:1801439400} | does not bill this line",
+        "'workspace,key,amounts.t,status,time\nw,k,1,refunded,1801439400' | does not bill this line"
       })
   void aFieldThatMayChangeWhatALineMeansIsRefused(String text, String message) {
     assertThatThrownBy(() -> PLAIN.parse("log", text.replace('`', '"')))

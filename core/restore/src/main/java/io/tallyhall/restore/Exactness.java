@@ -6,8 +6,8 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -63,9 +63,11 @@ final class Exactness {
   }
 
   private void check(SoleLedger ledger) {
-    boolean creditCameDue = ledger.hasPassedADueEvent() || mayOutlast(ledger.dueAtMs(), _ -> true);
-    if (mayOutlast(
-        budgets.limitSet().settings().dueAtMs(), it -> hasSeveralSources || !it.hasFitted())) {
+    // A hold may have ended after the logs' last time, so all that is due by now counts.
+    boolean creditCameDue =
+        ledger.hasPassedADueEvent() || (ledger.dueAtMs() <= nowMs && works().findAny().isPresent());
+    if (budgets.limitSet().settings().dueAtMs() <= nowMs
+        && works().anyMatch(it -> hasSeveralSources || !it.hasFitted() || it.isImagedHold())) {
       nameAll("how much had been used and held at its pending change");
     }
     events.forEach(this::checkItsPeriod);
@@ -79,16 +81,6 @@ final class Exactness {
     if (budgets.history().hasBeen(name, Limit::hasAlerts)) {
       checkAlerts();
     }
-  }
-
-  /**
-   * A hold's line has the time of its beginning, so it may have ended after the logs' last time.
-   */
-  private boolean mayOutlast(long dueMs, Predicate<Work> among) {
-    return dueMs <= nowMs
-        && works()
-            .filter(among)
-            .anyMatch(it -> it.kind() != Work.Kind.OPEN_HOLD && it.endsByMs() >= dueMs);
   }
 
   /** A change that may lie on either side of a period's end changes either period. */
@@ -141,6 +133,7 @@ final class Exactness {
   private void checkSources(boolean creditCameDue) {
     boolean hasWork =
         works().findAny().isPresent()
+            || grantsRacedToPayOverage()
             || events.stream()
                 .anyMatch(it -> it.kind == Event.Kind.REFUNDS || it.kind == Event.Kind.TAKES_BACK);
     boolean holdsLeaveNoTrace = budgets.formats().at(budgets.startMs()) >= 7 || !hasLogs;
@@ -158,6 +151,14 @@ final class Exactness {
     } else {
       periods.forEach(this::checkCuts);
     }
+  }
+
+  /** Whichever came first has paid for it. */
+  private boolean grantsRacedToPayOverage() {
+    List<Event> grants = events.stream().filter(it -> it.kind == Event.Kind.GRANTS).toList();
+    return periods.stream().anyMatch(it -> isAtIssue(it) && it.counters().overage() > 0)
+        && IntStream.range(1, grants.size())
+            .anyMatch(i -> grants.get(i).fromMs <= grants.get(i - 1).throughMs);
   }
 
   /** A grant pays for no charge from before it, and the work after it is only a total. */

@@ -128,6 +128,12 @@ final class ImagedHomes {
         && first.limitSet().limit(budget.limit).equals(limits().limit(budget.limit));
   }
 
+  /** Whether a limit of that name was changed while the holders were copied. */
+  boolean differOn(String name) {
+    return !homes.isEmpty()
+        && homes.getLast().limitSet().versionOf(name) != limits().versionOf(name);
+  }
+
   /** Whether a limit of that name had credit or a rollover. */
   boolean hasCredit(String name) {
     return !homes.isEmpty()

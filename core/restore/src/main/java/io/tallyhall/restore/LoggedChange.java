@@ -49,8 +49,14 @@ public sealed interface LoggedChange
     }
   }
 
-  /** A PUT or DELETE of an override, answered at that time. */
-  record OfOverride(String place, SetOverride request, long timeMs) implements LoggedChange {
+  /** A PUT or DELETE of an override, answered at {@code timeMs}. */
+  record OfOverride(String place, SetOverride request, long sentAtMs, long timeMs)
+      implements LoggedChange {
+    /** For one that was answered at once. */
+    public OfOverride(String place, SetOverride request, long timeMs) {
+      this(place, request, timeMs, timeMs);
+    }
+
     @Override
     public void write(ByteWriter out) {
       request.party().write(out.string(request.workspace()).string(request.name()));

@@ -111,7 +111,7 @@ final class MergedSubjects {
       if (limit != null && fits && (!limit.live() || isLiveSince(limit, line.timeMs()))) {
         LoggedChange.OfOverride rival = latest.put(List.of(request.name(), request.party()), line);
         if (rival != null
-            && line.timeMs() - rival.timeMs() <= 2 * input.clockErrorMs()
+            && line.sentAtMs() - rival.timeMs() <= 2 * input.clockErrorMs()
             && !Objects.equals(request.size(), rival.request().size())) {
           doubts.add(
               request.name(),
@@ -132,11 +132,11 @@ final class MergedSubjects {
             };
         if (isMissing) {
           replayOf(row).addOverride(line.timeMs(), override);
-          replayOf(row)
-              .leastOverrides
-              .merge(limit.name(), requireNonNullElse(request.size(), Long.MAX_VALUE), Math::min);
         } else {
           override.makeOn(row, budgets.history().setAt(line.timeMs()));
+        }
+        if (line.timeMs() + input.clockErrorMs() > gaps.imageTimeMsAt(request.position())) {
+          replayOf(row).overrides.add(new SubjectReplay.Overriding(line, limit.id()));
         }
         var answer =
             new Answer.Limit(
@@ -250,6 +250,7 @@ final class MergedSubjects {
     replays.forEach(
         (position, replay) -> {
           SubjectRow imaged = requireNonNull(rows.get(position));
+          replay.overrides.forEach(it -> exactness.check(it, imaged, doubts));
           SubjectReplay.Result result = replay.run(imaged);
           replay
               .periods()

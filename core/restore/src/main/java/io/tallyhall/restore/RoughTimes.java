@@ -40,7 +40,7 @@ record RoughTimes(MergeInput input, MergedBudgets budgets, Doubts doubts) {
         checkChange(line.place(), line.timeMs());
       } else if (change instanceof LoggedChange.OfOverride line) {
         checkChange(line.place(), line.timeMs());
-        checkAround(line.timeMs() - errorMs, line.timeMs() + errorMs, rough);
+        checkAround(line.sentAtMs() - errorMs, line.timeMs() + errorMs, rough);
       }
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.subjects.Destination;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
@@ -29,14 +30,18 @@ final class SubjectExactness {
     if (!input.hasLogs() || !in.limit().spec().keepsWork() || !isReadable(in)) {
       return true;
     }
-    long dueMs = budgets.limitSet().settings().dueAtMs();
-    if (dueMs <= input.nowMs()
-        && replay.bills.stream()
-            .anyMatch(it -> it.endsByMs() >= dueMs && it.fitted() < it.amount())) {
-      // Its hold may have ended after a pending change, which came after the logs' last time.
+    if (budgets.limitSet().settings().dueAtMs() <= input.nowMs()
+        && (replay.imagedHolds.containsKey(budget)
+            || replay.bills.stream().anyMatch(it -> it.fitted() < it.amount()))) {
+      // A hold may have ended after a pending change, which came after the logs' last time.
       return false;
     }
-    Long override = replay.leastOverrides.get(budget.name);
+    Long override =
+        replay.overrides.stream()
+            .filter(it -> it.line().request().name().equals(budget.name))
+            .map(SubjectReplay.Overriding::size)
+            .min(Long::compare)
+            .orElse(null);
     long size = imaged.size(in.limit(), in.period().endMs());
     if (override == null && !mayBeCut.computeIfAbsent(budget.limit, this::mayBeCut)) {
       long held = replay.imagedHolds.getOrDefault(budget, 0L);
@@ -60,11 +65,46 @@ final class SubjectExactness {
     return usage.overage() == 0 && (hasAllFitted || usage.used() + usage.held() <= least);
   }
 
-  /** A limit that replaces another may go on with its counters, at a lower size. */
+  /** Names the periods in which it matters when that override was made. */
+  void check(SubjectReplay.Overriding override, SubjectRow imaged, Doubts doubts) {
+    Limit limit = budgets.limitSet().limit(override.limit());
+    long fromMs = override.line().sentAtMs() - input.clockErrorMs();
+    long throughMs = override.line().timeMs() + input.clockErrorMs();
+    String itsTime = "the time of " + override.line().place();
+    Period first = budgets.periods().periodAround(limit.id(), fromMs);
+    if (limit.createdAtMs() < first.endMs() && !first.contains(throughMs)) {
+      Period last = budgets.periods().periodAround(limit.id(), throughMs);
+      doubts.add(limit.id(), first.spanning(last), itsTime + ", which raced the end of a period");
+    }
+    // An override ends with its limit, and a size that it does not hide repays overage.
+    if (hasHadAnEnd(limit)
+        || imaged.usage(limit, first, input.timeMs(), Undecided.NOTHING).overage() > 0) {
+      budgets.events().all().stream()
+          .filter(it -> it.isAbout(limit.name()) && it.kind != Event.Kind.UPGRADES)
+          .filter(it -> it.fromMs <= throughMs && fromMs <= it.throughMs)
+          .findFirst()
+          .ifPresent(
+              it ->
+                  doubts.add(
+                      limit.name(),
+                      fromMs,
+                      Doubts.FROM_THEN_ON,
+                      itsTime + ", which raced " + it.place));
+    }
+  }
+
+  /** Counters outlast a limit's end, and may go on at a lower size or without their override. */
   private boolean mayBeCut(int id) {
     Limit limit = budgets.limitSet().limit(id);
-    return budgets.events().change(limit.name())
-        && (budgets.sizeHasFallen(id) || budgets.limitSet().namesakes(limit.name()).size() > 1);
+    return budgets.homes().differOn(limit.name())
+        || (budgets.events().change(limit.name())
+            && (budgets.sizeHasFallen(id) || hasHadAnEnd(limit)));
+  }
+
+  /** Whether a limit of its name has ever been deleted or replaced. */
+  private boolean hasHadAnEnd(Limit limit) {
+    return budgets.limitSet().namesakes(limit.name()).stream()
+        .anyMatch(it -> !it.live() || !it.pauses().isEmpty());
   }
 
   private long leastSizeOf(int limit) {

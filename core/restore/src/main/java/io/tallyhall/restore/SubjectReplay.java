@@ -47,6 +47,13 @@ final class SubjectReplay {
       long covered,
       long endsByMs) {}
 
+  /** A logged override that the backup may lack, and the id of the limit that it met. */
+  record Overriding(LoggedChange.OfOverride line, int limit) {
+    long size() {
+      return requireNonNullElse(line.request().size(), Long.MAX_VALUE);
+    }
+  }
+
   /** Changes the row, given the limits that stand. */
   interface Action {
     void makeOn(SubjectRow row, LimitSet limits);
@@ -67,8 +74,7 @@ final class SubjectReplay {
 
   final Set<MergedBudget> refunded = new LinkedHashSet<>();
 
-  /** By name, of the logged overrides that the backup lacks. */
-  final Map<String, Long> leastOverrides = new HashMap<>();
+  final List<Overriding> overrides = new ArrayList<>();
 
   SubjectReplay(LimitHistory history) {
     this.history = history;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Labels;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -139,17 +141,21 @@ public final class WorkLog {
     reports.replaceAll((_, ofKey) -> oneForEachTime(ofKey));
     reports.forEach(
         (position, ofKey) -> {
-          WorkLine all = ofKey.stream().reduce(WorkLog::highest).orElseThrow();
+          WorkLine all = ofKey.stream().reduce(this::joinTotals).orElseThrow();
           byKey.put(position, all.billing(Op.COMMIT, all.amounts(), all.timeMs()));
         });
   }
 
   /** In order of time, and then those with no answer. */
-  private static List<WorkLine> oneForEachTime(List<WorkLine> ofKey) {
+  private List<WorkLine> oneForEachTime(List<WorkLine> ofKey) {
     Map<WorkLine, WorkLine> merged =
         new TreeMap<>(Comparator.comparing(WorkLine::unanswered).thenComparing(IN_TIME));
-    ofKey.forEach(line -> merged.merge(line, line, WorkLog::highest));
+    ofKey.forEach(line -> merged.merge(line, line, this::joinTotals));
     return List.copyOf(merged.values());
+  }
+
+  private WorkLine joinTotals(WorkLine one, WorkLine other) {
+    return unlessInvalid(WorkLog::highest, one, other);
   }
 
   private static WorkLine highest(WorkLine one, WorkLine other) {
@@ -595,6 +601,10 @@ public final class WorkLog {
     if (one.unanswered() != other.unanswered()) {
       return one.unanswered() ? other : one;
     }
+    return unlessInvalid(this::sum, one, other);
+  }
+
+  private WorkLine sum(WorkLine one, WorkLine other) {
     return new WorkLine(
         one.place(),
         one.workspace(),
@@ -607,6 +617,17 @@ public final class WorkLog {
         one.unanswered(),
         partyOf(one, other),
         labelsOf(one, other));
+  }
+
+  /** Two sound lines may make no sound one, as a charge and a record with a shortfall do not. */
+  private WorkLine unlessInvalid(BinaryOperator<WorkLine> joining, WorkLine one, WorkLine other) {
+    try {
+      return joining.apply(one, other);
+    } catch (InvalidRequestException e) {
+      contradict(
+          other, "it cannot be one call with %s, since %s".formatted(one.place(), e.getMessage()));
+      return one;
+    }
   }
 
   private static Labels labelsOf(WorkLine one, WorkLine other) {

@@ -231,10 +231,14 @@ final class WorkspaceReplay {
   }
 
   private void makePending(long dueMs) {
-    if (signUp != null
-        && signUp.isShownByAVersion
-        && requireNonNull(trial.latest().settings().scheduled()).plan() != null) {
-      giveDefaultAt(dueMs - 1, false);
+    if (signUp != null && requireNonNull(trial.latest().settings().scheduled()).plan() != null) {
+      if (signUp.isShownByAVersion) {
+        giveDefaultAt(dueMs - 1, false);
+      } else if (defaultsBy(dueMs - 1).stream()
+          .flatMap(it -> it.plan().limits().stream())
+          .anyMatch(it -> mayHaveRolledOver(it, dueMs - 1))) {
+        lacking = "whether a call brought the default plan's rollover before its pending change";
+      }
     }
     long slackMs = budgets.formats().at(dueMs) < 7 ? DUE_SLACK_MS : 0;
     make(

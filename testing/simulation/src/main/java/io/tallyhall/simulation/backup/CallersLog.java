@@ -65,6 +65,7 @@ public final class CallersLog {
             new LoggedChange.OfOverride(
                 change.request().toString(),
                 (SetOverride) change.request(),
+                change.sentAt() / MILLI,
                 change.doneAt() / MILLI));
       }
     }
