@@ -173,6 +173,31 @@ class RestoreUnloggedOrdersTest {
     assertThat(restoreNamesIt()).isEqualTo(isNamed);
   }
 
+  /** Here the logs do determine the outcome. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPendingChangeEndsAlertsThoughTheRestoreComesLater(boolean isInTheBackup)
+      throws IOException {
+    LimitSpec minutely = LimitSpec.of(METER, PeriodKind.MINUTE);
+    source.pause(61_000 - rig.nowMs() % 60_000);
+    var before = new CustomerView(source);
+    join(plan("told", minutely.withAlertAt(50), 100, false), null);
+    Plan quiet = plan("quiet", minutely, 100, false);
+    backUp();
+    join(quiet, rig.nowMs() + DUE_IN_MS);
+    if (isInTheBackup) {
+      backUp();
+    }
+    RandomRestores.pass(70_000, source);
+    MemoryAccess copy = rig.newCluster(0);
+    var after = new CustomerView(copy);
+
+    rig.restore(copy, RestoreRig.billing(work).withChanges(changes).runAt(rig.nowMs()));
+
+    RandomRestores.pass(5_000, copy);
+    assertThat(after.alertsOf(ACME)).isEqualTo(before.alertsOf(ACME)).isEmpty();
+  }
+
   private void backUp() throws IOException {
     source.pause(2_000);
     rig.backUp(false);

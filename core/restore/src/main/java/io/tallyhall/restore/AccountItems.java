@@ -27,6 +27,10 @@ record AccountItems(Account account, MergedBudgets budgets, long wholeAfterMs) {
     LimitSet defined = budgets.limitSet();
     long version = Math.max(defined.version(), account.roomVersion() + 1);
     account.adopt(account.limitSet().with(defined.limits(), defined.settings(), version));
+    if (budgets.formats().at(Answer.NEVER) >= 7 && !account.order().isAnnounced()) {
+      // Otherwise alerts could be raised for the time after a logged change that waits.
+      account.order().announce();
+    }
     account.remember(budgets.homes().changes());
     account.remember(replayedChanges);
     Alerts alerts = account.alerts();
