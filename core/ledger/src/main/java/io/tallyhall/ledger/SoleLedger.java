@@ -62,8 +62,7 @@ public final class SoleLedger {
   private static final long NO_EXPIRY_MS = Answer.NEVER / 2;
 
   private final Ledger ledger = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
-  private final Effects effects =
-      new Effects(ledger.state(), ledger.state().holds(), ledger.state().records());
+  private final Effects effects = new Effects(ledger.state());
   private final Position home;
   private final String workspace;
   private final Calendar calendar;

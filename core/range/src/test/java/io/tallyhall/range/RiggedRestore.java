@@ -33,7 +33,8 @@ final class RiggedRestore {
       log(fresh, Restore.Step.LOAD, items.subList(from, Math.min(from + 8, items.size())));
     }
     var ledger = ((RangeMachine) fresh.ranges.getFirst().machine).ledger();
-    var readable = new ReadableRecords(ledger.state(), Bounds.ALL);
+    var readable =
+        new ReadableRecords(ledger.state().accounts(), Bounds.ALL, ledger.state().timeMs());
     old.stored.forEach(
         (key, it) -> {
           if (readable.has(key.workspace(), it.endedAtMs(), new ByteReader(it.payload()))) {

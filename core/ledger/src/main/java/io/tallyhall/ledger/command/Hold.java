@@ -104,12 +104,6 @@ public record Hold(
     return with(cost.atLeast(size), expiresAtMs, requireNonNull(progress), renewals);
   }
 
-  /** It holds nothing, and its expiry by that time commits its totals. */
-  public Hold emptiedAt(long timeMs) {
-    return with(
-        cost.beyond(cost), Math.min(expiresAtMs, timeMs), requireNonNull(progress), renewals);
-  }
-
   private Hold with(
       Cost newCost, long untilMs, @Nullable Progress newProgress, @Nullable Renewals newRenewals) {
     return new Hold(

@@ -20,7 +20,7 @@ public final class CommandRules {
 
   public CommandRules(LedgerState ledger) {
     this.ledger = ledger;
-    effects = new Effects(ledger, ledger.holds(), ledger.records());
+    effects = new Effects(ledger);
     keyRules = new KeyRules(ledger, effects);
     accountRules = new AccountRules(ledger, effects);
   }

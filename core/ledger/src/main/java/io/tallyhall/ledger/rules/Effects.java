@@ -37,10 +37,10 @@ public final class Effects {
   private final RecordSink records;
   private final ByteWriter payload = new ByteWriter();
 
-  public Effects(LedgerState ledger, Holds holds, RecordSink records) {
+  public Effects(LedgerState ledger) {
     this.ledger = ledger;
-    this.holds = holds;
-    this.records = records;
+    holds = ledger.holds();
+    records = ledger.records();
   }
 
   /** Pays from what is free here. */
@@ -210,7 +210,7 @@ public final class Effects {
       Position key, @Nullable Details details, @Nullable Cost work, long decidedAtMs) {
     LineItem item = Details.itemOf(details);
     if (item != null && work != null) {
-      ledger.histories().count(key, item, work, decidedAtMs, ledger);
+      ledger.histories().count(key, item, work, decidedAtMs, ledger.timeMs(), ledger.usesFormat8());
     }
   }
 

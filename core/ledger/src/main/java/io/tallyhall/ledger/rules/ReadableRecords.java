@@ -4,7 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.command.KeyRecord;
 import io.tallyhall.ledger.limits.LimitSet;
-import io.tallyhall.ledger.state.LedgerState;
+import io.tallyhall.ledger.state.Accounts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,19 +17,17 @@ public final class ReadableRecords {
   private long lastWorkspace;
   private List<LimitSet> lastLimits = List.of();
 
-  /** For the workspaces within those bounds. */
-  public ReadableRecords(LedgerState ledger, Bounds bounds) {
-    timeMs = ledger.timeMs();
-    ledger
-        .accounts()
-        .scan(
-            bounds.first(),
-            account -> {
-              limitsByWorkspace
-                  .computeIfAbsent(account.slot().workspace(), _ -> new ArrayList<>())
-                  .add(account.limitSet());
-              return account.slot().compareTo(bounds.last().lastOfWorkspace()) <= 0;
-            });
+  /** For the workspaces within those bounds. No record may be later than the range's time. */
+  public ReadableRecords(Accounts accounts, Bounds bounds, long timeMs) {
+    this.timeMs = timeMs;
+    accounts.scan(
+        bounds.first(),
+        account -> {
+          limitsByWorkspace
+              .computeIfAbsent(account.slot().workspace(), _ -> new ArrayList<>())
+              .add(account.limitSet());
+          return account.slot().compareTo(bounds.last().lastOfWorkspace()) <= 0;
+        });
   }
 
   public boolean has(long workspace, long endedAtMs, ByteReader payload) {

@@ -45,10 +45,11 @@ public final class Histories implements LedgerPart<Histories> {
     return totals == null ? 0 : totals.heapBytes();
   }
 
-  public void count(Position key, LineItem item, Cost work, long decidedAtMs, LedgerState ledger) {
+  public void count(
+      Position key, LineItem item, Cost work, long decidedAtMs, long nowMs, boolean usesFormat8) {
     LabelTotals totals = edit(new Position(key.workspace(), 0, item.rank()));
     heapBytes -= totals.heapBytes();
-    totals.add(item, work, decidedAtMs, ledger.timeMs(), ledger.usesFormat8());
+    totals.add(item, work, decidedAtMs, nowMs, usesFormat8);
     heapBytes += totals.heapBytes();
   }
 

@@ -11,7 +11,12 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** The replicated state of one range: its parts, its time and its format. It knows no rule. */
+/**
+ * The replicated state of one range: its parts, its time and its format. It knows no rule.
+ *
+ * <p>A leader is handed it for reading. Its mutators and its parts' are public only for the rules,
+ * which lie in another package, and {@code LedgerAccessTest} keeps the rest of a node from them.
+ */
 public final class LedgerState {
 
   private final RecordSink records;
@@ -26,7 +31,7 @@ public final class LedgerState {
   private final LossMark lossMark;
   private final PurgedPeriods purgedPeriods;
 
-  // There are two, so that a flood of calls keeps no grant out.
+  // Calls and changes each have their own allowance, so that a flood of calls keeps no grant out.
   private final Allowance callAllowance = new Allowance();
   private final Allowance changeAllowance = new Allowance();
 
@@ -246,7 +251,7 @@ public final class LedgerState {
     return usesFormat7;
   }
 
-  /** Likewise for version 8. */
+  /** The same as {@link #usesFormat7}, for version 8. */
   public boolean usesFormat8() {
     return usesFormat8;
   }

@@ -30,7 +30,8 @@ final class KeyLoad {
 
   KeyLoad(Bounds bounds, LedgerState ledger, RecordStore store) {
     this.bounds = bounds;
-    records = store.beginRestore(bounds, ledger.timeMs(), new ReadableRecords(ledger, bounds)::has);
+    var readable = new ReadableRecords(ledger.accounts(), bounds, ledger.timeMs());
+    records = store.beginRestore(bounds, ledger.timeMs(), readable::has);
   }
 
   /** The store may count its records already, though they are not yet durable. */

@@ -4,7 +4,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 
 /** First answers to allowed calls. An entry's charges share one, as do its like reserves. */
-final class Allowances {
+final class AllowedAnswers {
   private Answer.Allowed charged = new Answer.Allowed(0, null, false);
   private Answer.Allowed held = charged;
   private long heldForMs;
