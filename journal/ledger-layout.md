@@ -38,6 +38,13 @@ A wallet's `RESTING`, `COUNTING` and `OPEN` are its *phases*, since its *state* 
 
 `KeyRules.admit` has the whole decision on a charge, where a second method used to return null for "it fits". `ChargeRows` stayed a class apart, because it is a [measured](peak.md) cache and decides nothing that `admit` would not.
 
+## What a rule is handed
+
+Most rules still take the whole `LedgerState`. Nearly all need its time, its format and two or more parts, so longer lists of parameters would not have been plainer.
+`Histories` and `ReadableRecords` needed only a few things, and now get those.
+
+The packages made the state's mutators public. A read-only interface for the leader would have repeated the readers of every part, so `LedgerAccessTest` says who may call the mutators instead.
+
 ## How we knew that nothing changed
 
 The simulation is deterministic, so a seed gives the same bytes unless behaviour changes. For these comparisons it was given three more digests: of every disk write, of every record, and of a range's image at every fourth step.
@@ -45,3 +52,5 @@ The simulation is deterministic, so a seed gives the same bytes unless behaviour
 | Change | Seeds | Result |
 |---|--:|---|
 | The packages and the module | 48 | Frames, disk writes and records were equal. The images of 24 of the seeds were compared too, and were equal. |
+| The names, the reasons to wait and the phases | 12 | All four were equal. |
+| What the rules are handed | 4 | All four were equal. |

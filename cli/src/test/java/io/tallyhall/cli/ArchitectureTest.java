@@ -129,6 +129,7 @@ class ArchitectureTest {
             "StepBatch",
             "RangeMachine",
             "ReplicaExport",
+            "ExportSource",
             "ImageMerger",
             // These give version 1 the node's calendar.
             "NodeCalendar",
