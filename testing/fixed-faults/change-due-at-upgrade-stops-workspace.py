@@ -1,7 +1,7 @@
-"""A workspace decides again after a rolling upgrade, and its scheduled change is made (W5, P10, F1).
+"""A workspace decides again after an upgrade, and its scheduled change is made (W5, P10, F1).
 
 32 split workspaces with credit and a limit for each subject take short holds. Each always has a change of plan that is
-due within 0.4 s, so that one comes due just as the last node of 0.6.0 is upgraded. With CONTROL=1 the changes begin 2 s
+due within 0.4 s, so that one comes due just as the last node of 0.6.0 starts on this release. With CONTROL=1 the changes begin 2 s
 after the upgrade has ended."""
 
 import random
@@ -9,7 +9,7 @@ import threading
 import time
 
 import harness
-from harness import Nodes, at_once, call, eventually, require, settle, verdict
+from harness import Nodes, at_once, call, eventually, is_healthy, require, settle, verdict
 from money_kit import CONTROL, Customer, sleep_until, stamp
 from upgrade_kit import OLD
 
@@ -17,10 +17,12 @@ nodes = Nodes(3, flags=("--lanes=1", "--warm-up-seconds=0", "--io-threads=1"))
 new, harness.LAUNCHER = harness.LAUNCHER, OLD
 nodes.start_all()
 harness.LAUNCHER = new
+at_once(nodes.stop, range(3), 3)
 for i in (0, 1):
-    nodes.stop(i)
     nodes.start(i)
-    nodes.wait_ready()
+for i in (0, 1):
+    require(eventually(lambda: is_healthy("ready", i), 90), f"node{i} is not ready")
+for i in (0, 1):
     limits = {
         "t": {"limit": 0, "period": "month", "soft": bool(i)},
         "s": {"limit": 10 ** (5 + i), "period": "month", "meter": "t", "per": "subject"},
@@ -60,10 +62,9 @@ def changes(it, plan=0):
 
 def finish_upgrade():
     nodes.start(2)
-    require(eventually(lambda: any("format 7" in line for line in nodes.log(0)), 60), "no upgrade")
+    require(eventually(lambda: any("format 8" in line for line in nodes.log(0)), 60), "no upgrade")
 
 
-nodes.stop(2)
 time.sleep(2)
 if CONTROL:
     finish_upgrade()
@@ -83,7 +84,7 @@ stuck = {
     for it, got in zip(customers, reads, strict=True)
     if got != "ok"
 }
-print(next(line for line in nodes.log(0) if "format 7" in line))
+print(next(line for line in nodes.log(0) if "format 8" in line))
 verdict(
     f"{len(stuck)} of 32 workspaces gave no usage for 20 s; their changes are due since {stuck}",
     stuck,

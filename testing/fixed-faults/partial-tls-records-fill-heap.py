@@ -49,7 +49,7 @@ def greeted_caller(_):
                 incoming.write(data)
 
     finish(tls.do_handshake)
-    tls.write(frame(b"TALLYHAL\2\0"))
+    tls.write(frame(b"TALLYHAL\4\0"))
     finish(tls.read)
     tls.write(frame(bytes(16_380)))
     return link, outgoing.read()

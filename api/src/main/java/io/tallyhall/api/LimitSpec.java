@@ -192,11 +192,6 @@ public record LimitSpec(
     };
   }
 
-  /** The nearest that a client of release 0.5.0 can read. */
-  public LimitSpec withoutOptions() {
-    return new LimitSpec(meter, isEndless() ? PeriodKind.LIFETIME : period, timeZone, anchorMs);
-  }
-
   /** No period is longer, whatever the zone's clocks do; 0 if there is only one. */
   public long longestPeriodMs() {
     long hourMs = 3_600_000;
@@ -217,7 +212,7 @@ public record LimitSpec(
     return per == Per.WORKSPACE;
   }
 
-  /** Whether it takes cluster format 6 and protocol version 3. */
+  /** Whether it takes cluster format 6. */
   public boolean hasOptions() {
     return !isPooled() || every > 1 || !keepsWork() || soft || hasExtras();
   }

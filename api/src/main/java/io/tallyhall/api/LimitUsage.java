@@ -38,7 +38,7 @@ public record LimitUsage(
     boolean soft) {
   /** How much of a row is written. Each form adds fields to the end of the one before. */
   public enum Form {
-    RELEASE_0_5,
+    PLAIN,
     UNDER_A_CUT,
     WITH_REFUNDS,
     WHOLE;
@@ -48,7 +48,7 @@ public record LimitUsage(
     }
   }
 
-  /** With the fields that release 0.5.0 had. */
+  /** With the fields of {@link Form#PLAIN}. */
   public LimitUsage(
       String name,
       String meter,
@@ -99,13 +99,13 @@ public record LimitUsage(
     } else if (refunded > 0) {
       return Form.WITH_REFUNDS;
     }
-    return falling > 0 ? Form.UNDER_A_CUT : Form.RELEASE_0_5;
+    return falling > 0 ? Form.UNDER_A_CUT : Form.PLAIN;
   }
 
-  /** A form that has no window counts its work as used. */
+  /** The form must be at least this row's own {@link #form}. */
   public void write(Form form, ByteWriter out) {
     out.string(name).string(meter).varint(limit);
-    out.varint(form == Form.WHOLE ? used : used + inWindow()).varint(held).varint(nextLimit);
+    out.varint(used).varint(held).varint(nextLimit);
     out.varint(periodStartMs).varint(periodEndMs).bool(closed).bool(deleted).varint(overage);
     if (form.has(Form.UNDER_A_CUT)) {
       out.varint(falling);

@@ -37,7 +37,7 @@ public record UsageWindow(long fromMs, long beforeMs, String name, Set<PeriodKin
     return kinds.isEmpty() || kinds.contains(kind);
   }
 
-  /** Leaves out the kinds, which protocol version 2 began without. */
+  /** Leaves out the kinds. */
   public void write(ByteWriter out) {
     out.varint(fromMs).varint(beforeMs).string(name);
   }

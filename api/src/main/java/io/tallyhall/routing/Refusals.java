@@ -3,21 +3,12 @@ package io.tallyhall.routing;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Status;
-import io.tallyhall.wire.RequestCodec;
 import java.util.Locale;
 
 /** Which answers are true of one attempt only, and so cannot end a call with another in doubt. */
 final class Refusals {
   /** Overload never asks for such a wait, so it means that the cause will last. */
   static final long LONG_WAIT_MS = 10_000;
-
-  private static final Answer AWAITS_UPGRADE =
-      new Answer.Retry(
-          Status.BUSY,
-          Answer.Retry.nothingCharged("busy: this call needs the cluster's upgrade to end"),
-          LONG_WAIT_MS,
-          null);
 
   private Refusals() {}
 
@@ -44,19 +35,6 @@ final class Refusals {
     return Router.unknown(
         "an earlier attempt may still take effect, though a later one was refused (%s: %s)"
             .formatted(refusal.status().name().toLowerCase(Locale.ROOT), message));
-  }
-
-  /** A node of 0.5.0 lacks some requests, and gives ticket 0 until it has learned the format. */
-  static Answer temporaryIfFromAnOlderNode(Answer answer) {
-    if (answer instanceof Answer.Ticket ticket && ticket.number() == 0) {
-      return Router.busy("the leader gives no tickets yet");
-    }
-    return lacksTheRequest(answer) ? AWAITS_UPGRADE : answer;
-  }
-
-  static boolean lacksTheRequest(Answer answer) {
-    return answer instanceof Answer.Refused refused
-        && refused.message().startsWith(RequestCodec.UNKNOWN_TAG);
   }
 
   /** A temporary refusal, in words that fit the request. */

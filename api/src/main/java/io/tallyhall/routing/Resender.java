@@ -192,7 +192,6 @@ public final class Resender {
     private final Gates.@Nullable Gate from;
     private final long remainingAtStartMs;
     private boolean replaced;
-    private boolean sentANumber;
 
     CallAttempt(Call call, Gates.@Nullable Gate from, long remainingMs) {
       this.call = call;
@@ -202,7 +201,6 @@ public final class Resender {
 
     @Override
     public void send(Request request, long remainingMs) {
-      sentANumber = request instanceof Request.Decide decide && decide.number() != 0;
       call.awaitAnswer();
       route(request, call, remainingMs, this);
     }
@@ -214,12 +212,7 @@ public final class Resender {
     }
 
     @Override
-    public void answered(Answer given) {
-      Answer answer = Refusals.temporaryIfFromAnOlderNode(given);
-      if (sentANumber && Refusals.lacksTheRequest(given)) {
-        call.request = ((Request.Decide) call.request).numbered(0);
-        answer = Router.busy("the leader takes no call numbers yet");
-      }
+    public void answered(Answer answer) {
       call.answered(answer);
       awaitTheOthersIfRejected();
       goOnAfter(answer);

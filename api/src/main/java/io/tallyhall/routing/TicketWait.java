@@ -26,8 +26,7 @@ record TicketWait(Call call, Request.LimitChange change, Scheduler scheduler, Se
   }
 
   @Override
-  public void answered(Answer given) {
-    Answer answer = Refusals.temporaryIfFromAnOlderNode(given);
+  public void answered(Answer answer) {
     if (answer instanceof Answer.Ticket ticket) {
       scheduler.afterReadingSockets(() -> sendIfWanted(ticket.number()));
     } else {

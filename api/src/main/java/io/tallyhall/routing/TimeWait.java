@@ -28,12 +28,12 @@ final class TimeWait implements AttemptListener {
 
   @Override
   public void answered(Answer answer) {
-    // Until the upgrade has ended no time is given, and each attempt counts from its arrival.
-    if (!(answer instanceof Answer.Time) && !Refusals.lacksTheRequest(answer)) {
+    if (!(answer instanceof Answer.Time time)) {
       attempt.endUnsent(answer.status() == Status.UNKNOWN ? Router.NEVER_SENT : answer);
       return;
     }
-    if (!call.hasReadTime && answer instanceof Answer.Time time && time.timeMs() > 0) {
+    // Before cluster format 6 the time is 0, and each attempt counts from its arrival.
+    if (!call.hasReadTime && time.timeMs() > 0) {
       call.request = ((Request.Decide) call.request).countingFrom(time.timeMs());
     }
     call.hasReadTime = true;

@@ -20,9 +20,6 @@ final class DecisionCodec implements FeatureCodec {
   private static final HoldState[] HOLD_STATES = HoldState.values();
 
   // The tags of requests.
-  /** Clients of 0.5.0 send this. Its id is ignored. */
-  private static final int EXTEND_WITH_ID = 30;
-
   private static final int ASK_TIME = 31;
   private static final int EXTEND_FROM = 32;
 
@@ -109,11 +106,6 @@ final class DecisionCodec implements FeatureCodec {
       return DecideBytes.read(OPS[tag], in);
     }
     return switch (tag) {
-      case EXTEND_WITH_ID -> {
-        Request.Decide extend = DecideBytes.read(Op.EXTEND, in);
-        in.skip(Long.BYTES);
-        yield extend;
-      }
       case ASK_TIME -> DecideBytes.read(Op.EXTEND, in).askingTime();
       case EXTEND_FROM -> DecideBytes.read(Op.EXTEND, in).countingFrom(in.varint());
       default -> null;
@@ -127,7 +119,7 @@ final class DecisionCodec implements FeatureCodec {
       out.optional(a.hold(), DecisionCodec::writeHold);
       out.bool(a.replayed());
     } else if (answer instanceof Answer.Denied a) {
-      if (a.retryAfterMs() != null && version > Hello.VERSION_OF_RELEASE_07) {
+      if (a.retryAfterMs() != null && version > Hello.OLDEST_VERSION) {
         out.u8(WITH_WAIT).varint(a.retryAfterMs());
       }
       boolean namesParty = a.subject() != null || a.member() != null;
@@ -154,15 +146,13 @@ final class DecisionCodec implements FeatureCodec {
     } else if (answer instanceof Answer.Extended a) {
       out.u8(EXTENDED).varint(a.expiresAtMs());
     } else if (answer instanceof Answer.Conflict a) {
-      Answer.Conflict told = version > Hello.VERSION_OF_RELEASE_06 ? a : a.forClientsOfRelease06();
-      out.u8(CONFLICT).string(told.message());
-      out.optional(told.hold(), (state, to) -> to.u8(state.ordinal()));
+      out.u8(CONFLICT).string(a.message());
+      out.optional(a.hold(), (state, to) -> to.u8(state.ordinal()));
     } else if (answer instanceof Answer.Found a) {
-      if (!a.reported().isEmpty() && version > Hello.VERSION_OF_RELEASE_07) {
+      if (!a.reported().isEmpty() && version > Hello.OLDEST_VERSION) {
         a.reported().write(out.u8(WITH_REPORTED));
       }
-      boolean hasMore =
-          (!a.party().isNone() || a.refund() != null) && version > Hello.OLDEST_VERSION;
+      boolean hasMore = !a.party().isNone() || a.refund() != null;
       a.amounts().write(out.u8(hasMore ? FOUND_WITH_MORE : FOUND).u8(a.decision().ordinal()));
       out.varint(a.decidedAtMs()).optional(a.hold(), DecisionCodec::writeHold);
       a.committed().write(out);
@@ -172,14 +162,8 @@ final class DecisionCodec implements FeatureCodec {
         a.party().write(out);
         out.optional(a.refund(), DecisionCodec::writeRefunded);
       }
-    } else if (answer instanceof Answer.Onward a && version > Hello.OLDEST_VERSION) {
+    } else if (answer instanceof Answer.Onward a) {
       out.u8(ONWARD).varint(a.offset());
-    } else if (answer instanceof Answer.Onward) {
-      AnswerCodec.write(
-          new Answer.Refused(
-              Status.INVALID, "key: it has a subject, which takes a client of 0.6.0 or later"),
-          version,
-          out);
     } else if (answer instanceof Answer.Time a) {
       out.u8(TIME).varint(a.timeMs());
     } else {
@@ -258,7 +242,7 @@ final class DecisionCodec implements FeatureCodec {
   }
 
   static @Nullable Op opOf(int tag) {
-    if (tag >= EXTEND_WITH_ID && tag <= EXTEND_FROM) {
+    if (tag == ASK_TIME || tag == EXTEND_FROM) {
       return Op.EXTEND;
     }
     return tag < OPS.length ? OPS[tag] : null;

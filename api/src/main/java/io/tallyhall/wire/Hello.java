@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * one that it will serve.
  *
  * @param token a bearer token, or empty; always empty from a node
- * @param cluster null from a client, and from a node before 0.5.0
- * @param node the node's name; null from a client, and before version 4
+ * @param cluster null from a client
+ * @param node the node's name; null from a client
  * @param wantsWaits whether this client's denials should say how long to wait. That costs the node
  *     reads, so a node that forwards a call, and works the wait out itself, does not ask
  */
@@ -23,12 +23,8 @@ public record Hello(
     boolean wantsWaits) {
   public static final int VERSION = 5;
 
-  static final int VERSION_OF_RELEASE_07 = 4;
-
-  static final int VERSION_OF_RELEASE_06 = 3;
-
-  /** That of release 0.5.0. */
-  public static final int OLDEST_VERSION = 2;
+  /** That of release 0.7.0. */
+  public static final int OLDEST_VERSION = 4;
 
   public static final int MAX_TOKEN_LENGTH = 1_024;
 
@@ -54,17 +50,12 @@ public record Hello(
   /** A node's answer to this client's hello. */
   public Hello answerFrom(ClusterName nodesCluster, String nodesName) {
     int served = Math.max(OLDEST_VERSION, Math.min(version, VERSION));
-    return new Hello(served, "", nodesCluster, served > VERSION_OF_RELEASE_06 ? nodesName : null);
+    return new Hello(served, "", nodesCluster, nodesName);
   }
 
   /** Whether this can be the hello of that cluster's node of that name. */
   public boolean mayBeFrom(ClusterName expectedCluster, String expectedName) {
-    return (cluster == null || cluster.id() == expectedCluster.id())
-        && (node == null || node.equals(expectedName));
-  }
-
-  public boolean takesCallNumbers() {
-    return version > VERSION_OF_RELEASE_06;
+    return cluster != null && cluster.id() == expectedCluster.id() && expectedName.equals(node);
   }
 
   /** The whole frame, length included. */
@@ -73,7 +64,6 @@ public record Hello(
     int start = Frames.begin(out);
     out.fixed64(MAGIC).varint(version).string(token);
     if (cluster != null) {
-      // Without the flag, 0.5.0 would take a node that names no cluster for one of this cluster.
       out.u8(CLUSTER_FOLLOWS).fixed64(cluster.id()).bool(true);
       if (cluster.epoch() > 0 || node != null) {
         out.varint(cluster.epoch());

@@ -25,7 +25,7 @@ final class LimitCodec implements FeatureCodec {
   private static final int READ_USAGE_BY_KIND = 26;
   private static final int TAKE_TICKET = 28;
 
-  /** As a put, but a node of 0.5.0 refuses it as unknown, not as malformed. */
+  /** It reads as a plain put does. */
   private static final int PUT_WITH_OPTIONS = 38;
 
   private static final int PUT_OMITTING = 70;
@@ -112,11 +112,11 @@ final class LimitCodec implements FeatureCodec {
     if (answer instanceof Answer.Granted a) {
       out.u8(GRANTED).varint(a.amount()).varint(a.periodStartMs()).bool(a.replayed());
     } else if (answer instanceof Answer.Usage a) {
-      writeUsage(a.limits(), version, out);
+      writeUsage(a.limits(), out);
     } else if (answer instanceof Answer.Limit a) {
-      writeLimit(a, version, out.u8(LIMIT));
+      writeLimit(a, out.u8(LIMIT));
     } else if (answer instanceof Answer.Limits a) {
-      out.u8(LIMITS).list(a.limits(), (limit, to) -> writeLimit(limit, version, to));
+      out.u8(LIMITS).list(a.limits(), LimitCodec::writeLimit);
     } else if (answer instanceof Answer.Ticket a) {
       out.u8(TICKET).fixed64(a.number());
     } else if (answer instanceof Answer.Grants a) {
@@ -163,9 +163,8 @@ final class LimitCodec implements FeatureCodec {
     return in.remaining() < Long.BYTES ? 0 : in.fixed64();
   }
 
-  private static void writeLimit(Answer.Limit limit, int version, ByteWriter out) {
-    LimitSpec spec = version > Hello.OLDEST_VERSION ? limit.spec() : limit.spec().withoutOptions();
-    spec.write(out.string(limit.name()));
+  private static void writeLimit(Answer.Limit limit, ByteWriter out) {
+    limit.spec().write(out.string(limit.name()));
     out.varint(limit.size()).varint(limit.version());
   }
 
@@ -184,11 +183,8 @@ final class LimitCodec implements FeatureCodec {
     return new Answer.Grant(in.string(), in.string(), in.varint(), in.varint());
   }
 
-  private static void writeUsage(List<LimitUsage> rows, int version, ByteWriter out) {
-    Form form =
-        version > Hello.OLDEST_VERSION
-            ? rows.stream().map(LimitUsage::form).max(Form::compareTo).orElse(Form.RELEASE_0_5)
-            : Form.RELEASE_0_5;
+  private static void writeUsage(List<LimitUsage> rows, ByteWriter out) {
+    Form form = rows.stream().map(LimitUsage::form).max(Form::compareTo).orElse(Form.PLAIN);
     out.u8(USAGE.get(form.ordinal())).list(rows, (row, to) -> row.write(form, to));
   }
 

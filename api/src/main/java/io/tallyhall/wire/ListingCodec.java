@@ -72,12 +72,10 @@ final class ListingCodec implements FeatureCodec {
     } else if (answer instanceof Answer.Workspaces a && !a.purged().isEmpty()) {
       writeWithDeleted(a, out.u8(WORKSPACES_WITH_PURGED));
       out.list(a.purged(), PurgedSpan::write);
-    } else if (answer instanceof Answer.Workspaces a
-        && version > Hello.OLDEST_VERSION
-        && !a.deleted().isEmpty()) {
+    } else if (answer instanceof Answer.Workspaces a && !a.deleted().isEmpty()) {
       writeWithDeleted(a, out.u8(WORKSPACES_WITH_DELETED));
     } else if (answer instanceof Answer.Workspaces a) {
-      out.u8(WORKSPACES).list(a.withDeleted(), Fields::writeString);
+      out.u8(WORKSPACES).list(a.names(), Fields::writeString);
       out.optional(a.next(), Position::write);
     } else if (answer instanceof Answer.Allotments a) {
       out.u8(ALLOTMENTS).varint(a.range());

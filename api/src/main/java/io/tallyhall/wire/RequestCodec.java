@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** A request as a tag and its fields, which its {@link FeatureCodec} knows. */
 public final class RequestCodec {
   /** Begins the refusal of an unknown request, in every release. Callers look for it. */
-  public static final String UNKNOWN_TAG = "no request has the tag ";
-
   private RequestCodec() {}
 
   public static void write(Request request, ByteWriter out) {
@@ -37,7 +35,7 @@ public final class RequestCodec {
         return request;
       }
     }
-    throw new MalformedException(UNKNOWN_TAG + tag);
+    throw new MalformedException("no request has the tag " + tag);
   }
 
   /** Reads only the tag. If it is a decision's, the workspace comes next. */

@@ -50,9 +50,7 @@ final class RoutingCodec implements FeatureCodec {
     if (answer instanceof Answer.Retry a) {
       out.u8(RETRY).u8(a.status().ordinal()).string(a.message()).varint(a.retryAfterMs());
       out.optional(a.route(), RoutingCodec::writeRoute);
-    } else if (answer instanceof Answer.Refused a
-        && a.meter() != null
-        && version > Hello.OLDEST_VERSION) {
+    } else if (answer instanceof Answer.Refused a && a.meter() != null) {
       out.u8(NO_LIMIT_ON_METER).string(a.message()).string(a.meter());
     } else if (answer instanceof Answer.Refused a) {
       out.u8(REFUSED).u8(a.status().ordinal()).string(a.message());

@@ -16,7 +16,6 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
-import io.tallyhall.api.UsageWindow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,15 +54,6 @@ class ResenderTest {
     stage.call("k", 100);
     stage.keepAnswering(new Answer.Retry(status, "", 5, null), 200);
     assertThat(stage.statuses()).containsExactly(status);
-  }
-
-  @Test
-  void aRequestThatIsNewerThanItsLeaderIsBusyUntilTheUpgradeEnds() {
-    UsageWindow months = new UsageWindow(1, 2, "", Set.of(PeriodKind.MONTH));
-    stage.resender.send(new Request.ReadUsage("w", null, false, months), 2_000, stage.answers::add);
-    stage.answerNext(new Answer.Refused(Status.INVALID, "no request has the tag 26"));
-    assertThat(stage.statuses()).containsExactly(Status.BUSY);
-    assertThat(((Answer.Retry) stage.answers.get(0)).message()).contains("upgrade");
   }
 
   @ParameterizedTest

@@ -84,14 +84,6 @@ class TicketsTest implements Resender.Listener {
   }
 
   @Test
-  void aLeaderThatGivesNoTicketYetIsAskedAgain() {
-    stage.answerNext(new Answer.Ticket(0));
-    stage.pass(20);
-
-    assertThat(stage.sent).extracting(RoutingFixture.Sent::request).containsExactly(TAKE);
-  }
-
-  @Test
   void noRefusalOfATicketLetsTheChangeGoWithoutOne() {
     stage.answerNext(new Answer.Refused(Status.INVALID, "the frame is malformed"));
     stage.pass(0);

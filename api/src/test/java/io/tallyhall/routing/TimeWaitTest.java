@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
-import io.tallyhall.wire.RequestCodec;
 import org.junit.jupiter.api.Test;
 
 class TimeWaitTest {
@@ -46,9 +45,6 @@ class TimeWaitTest {
 
   @Test
   void aClusterThatIsBeingUpgradedGetsAPlainExtension() {
-    call();
-    answer(new Answer.Refused(Status.INVALID, RequestCodec.UNKNOWN_TAG + 31));
-    assertThat(answer(EXTENDED)).isEqualTo(EXTEND);
     call();
     answer(new Answer.Time(0));
     assertThat(answer(EXTENDED)).isEqualTo(EXTEND);

@@ -43,8 +43,8 @@ class AnswersOfVersion5Test {
   }
 
   private static void assertAdds(String prefix, Answer plain, Answer full) {
-    byte[] old = bytesOf(plain, Hello.VERSION_OF_RELEASE_07);
-    assertThat(bytesOf(full, Hello.VERSION_OF_RELEASE_07)).isEqualTo(old);
+    byte[] old = bytesOf(plain, Hello.OLDEST_VERSION);
+    assertThat(bytesOf(full, Hello.OLDEST_VERSION)).isEqualTo(old);
     byte[] bytes = bytesOf(full, Hello.VERSION);
     assertThat(HexFormat.of().formatHex(bytes)).isEqualTo(prefix + HexFormat.of().formatHex(old));
     assertThat(AnswerCodec.read(new ByteReader(bytes))).isEqualTo(full);

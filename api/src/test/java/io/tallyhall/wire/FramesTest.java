@@ -59,7 +59,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -333,12 +332,6 @@ class FramesTest {
   }
 
   @Test
-  void anExtensionWithAnIdIsReadAsAPlainOne() throws IOException {
-    assertThat(read(recorded("old request")).values())
-        .containsExactly(Request.Decide.extend("w", "k", 1));
-  }
-
-  @Test
   void answersKeepTheRecordedBytes() throws IOException {
     assertThat(ANSWERS.stream().map(answer -> answerBody(List.of(answer))))
         .containsExactlyElementsOf(recorded("answer"));
@@ -379,18 +372,7 @@ class FramesTest {
   }
 
   @Test
-  void aClientOfTheOldestVersionIsNotSentAMeter() {
-    FrameWriter writer = new FrameWriter(Hello.OLDEST_VERSION);
-    writer.answer(0, new Answer.Refused(Status.NO_LIMIT, "none", "tokens"));
-    List<Answer> read = new ArrayList<>();
-    writer.drainTo(
-        (bytes, offset, length) ->
-            Frames.readAnswers(bytes, offset + 4, length - 4, (id, answer) -> read.add(answer)));
-    assertThat(read).containsExactly(new Answer.Refused(Status.NO_LIMIT, "none"));
-  }
-
-  @Test
-  void aCallNumberComesBeforeAllThatAnOlderNodeCouldRead() {
+  void aCallNumberComesBeforeTheWholeCall() {
     Request numbered =
         Request.Decide.extend("w", "k", 1)
             .countingFrom(9)
@@ -405,23 +387,6 @@ class FramesTest {
   }
 
   @Test
-  void onlyAClientOfRelease06HearsThatALapsedHoldWasReleased() {
-    List<HoldState> ends = new ArrayList<>();
-    for (int version : List.of(Hello.VERSION_OF_RELEASE_06, Hello.VERSION)) {
-      FrameWriter writer = new FrameWriter(version);
-      writer.answer(0, Answer.Conflict.RELEASED_AFTER_EXPIRY);
-      writer.drainTo(
-          (bytes, offset, length) ->
-              Frames.readAnswers(
-                  bytes,
-                  offset + 4,
-                  length - 4,
-                  (id, answer) -> ends.add(((Answer.Conflict) answer).hold())));
-    }
-    assertThat(ends).containsExactly(HoldState.RELEASED, HoldState.EXPIRED);
-  }
-
-  @Test
   void aNodesHelloNamesItsEpoch() {
     Hello hello = Hello.of("").answerFrom(new ClusterName(0x1234, 1_800_000_000_001L), "n1");
     byte[] frame = hello.toFrame();
@@ -430,21 +395,11 @@ class FramesTest {
   }
 
   @Test
-  void aNodesHelloNamesItsCluster() {
-    Hello hello = new Hello(2, "", null, null).answerFrom(new ClusterName(0x1234, 0), "n1");
+  void aNodesHelloNamesItsClusterAndItself() {
+    Hello hello = new Hello(4, "", null, null).answerFrom(new ClusterName(0x1234, 0), "n1");
     byte[] frame = hello.toFrame();
-    assertThat(HexFormat.of().formatHex(frame)).endsWith("020001000000000000123401");
+    assertThat(HexFormat.of().formatHex(frame)).endsWith("04000100000000000012340100026e31");
     assertThat(Hello.read(frame, 4, frame.length - 4)).isEqualTo(hello);
-  }
-
-  @Test
-  void aNodeTellsItsNameOnlyFromVersion4() {
-    var cluster = new ClusterName(0x1234, 0);
-    byte[] toOld = new Hello(3, "", null, null).answerFrom(cluster, "n1").toFrame();
-    byte[] toNew = new Hello(4, "", null, null).answerFrom(cluster, "n1").toFrame();
-
-    assertThat(HexFormat.of().formatHex(toOld)).endsWith("030001000000000000123401");
-    assertThat(Hello.read(toNew, 4, toNew.length - 4)).isEqualTo(new Hello(4, "", cluster, "n1"));
   }
 
   @Test
@@ -513,19 +468,14 @@ class FramesTest {
   }
 
   @Test
-  void onlyVersion3SaysWhatACutWillTake() {
-    LongFunction<Answer> usage =
-        falling ->
-            new Answer.Usage(
-                List.of(
-                    new LimitUsage(
-                        "a", "b", 9, 2, 7, 4, 5, 6, false, false, 0, falling, 0, null, false)));
-    for (int version : new int[] {2, 3}) {
-      ByteWriter out = new ByteWriter();
-      AnswerCodec.write(usage.apply(5), version, out);
-      assertThat(AnswerCodec.read(new ByteReader(out.toArray())))
-          .isEqualTo(usage.apply(version == 3 ? 5 : 0));
-    }
+  void usageSaysWhatACutWillTake() {
+    Answer usage =
+        new Answer.Usage(
+            List.of(
+                new LimitUsage("a", "b", 9, 2, 7, 4, 5, 6, false, false, 0, 5, 0, null, false)));
+    ByteWriter out = new ByteWriter();
+    AnswerCodec.write(usage, Hello.OLDEST_VERSION, out);
+    assertThat(AnswerCodec.read(new ByteReader(out.toArray()))).isEqualTo(usage);
   }
 
   @Test

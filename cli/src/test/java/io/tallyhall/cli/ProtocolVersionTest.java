@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node's binary port, greeted by clients of other versions. */
 @ExtendWith(ProcessCluster.Shared.class)
@@ -23,11 +25,13 @@ class ProtocolVersionTest {
   private static final String EPOCH_AND_NAME =
       "0005" + HexFormat.of().formatHex("node1".getBytes(StandardCharsets.UTF_8));
 
-  /** The client of 0.1.0 then fails with "it speaks protocol version 2, and this client 1". */
-  @Test
-  void versionOneIsToldTheNodesVersionAndClosed(ProcessCluster cluster) throws IOException {
+  /** The client of 0.6.0 then fails with "it speaks protocol version 4, and this client 3". */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void anEarlierVersionIsToldTheOldestAndClosed(int version, ProcessCluster cluster)
+      throws IOException {
     try (Socket socket = connect(cluster)) {
-      assertThat(exchange(socket, hello(1))).matches(hello(2) + CLUSTER);
+      assertThat(exchange(socket, hello(version))).matches(hello(4) + CLUSTER + EPOCH_AND_NAME);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
   }

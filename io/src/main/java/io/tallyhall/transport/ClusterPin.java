@@ -51,9 +51,7 @@ final class ClusterPin {
 
   /** Why a node with that hello must be sent nothing, or null if it may. */
   @Nullable String objectionTo(@Nullable ClusterName named) {
-    if (named == null) {
-      return "it runs a release before 0.5.0";
-    } else if (named.id() == 0) {
+    if (named == null || named.id() == 0) {
       return "it has not joined a cluster yet";
     } else if (!isSet() || named.id() == pinned.id()) {
       return null;

@@ -84,7 +84,6 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   private boolean isOwedAnswers;
   private int silentLooks;
   private boolean greeted;
-  private boolean refusesCallNumbers;
   private boolean ended;
 
   /** {@code objection} says why a node of that cluster must be sent nothing, or gives null. */
@@ -144,17 +143,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
       pacedFlush.request();
     }
     isOwedAnswers = true;
-    requests.request(id, timeoutMs, refusesCallNumbers ? withoutNumber(request) : request);
-  }
-
-  /** An older node rests after each request that it cannot read, so it could not keep up. */
-  private static Request withoutNumber(Request request) {
-    if (request instanceof Request.Relay relay) {
-      return new Request.Relay(withoutNumber(relay.request()));
-    }
-    return request instanceof Request.Decide call && call.number() != 0
-        ? call.numbered(0)
-        : request;
+    requests.request(id, timeoutMs, request);
   }
 
   void close() {
@@ -196,8 +185,12 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     String problem =
         theirs.version() >= Hello.OLDEST_VERSION && theirs.version() <= Hello.VERSION
             ? objection.apply(cluster)
-            : "it speaks protocol version %d, and this client %d"
-                .formatted(theirs.version(), Hello.VERSION);
+            : "it speaks protocol version %d, and this client %d to %d; upgrade the %s"
+                .formatted(
+                    theirs.version(),
+                    Hello.OLDEST_VERSION,
+                    Hello.VERSION,
+                    theirs.version() < Hello.OLDEST_VERSION ? "node" : "client");
     if (problem != null) {
       end(problem);
     } else if (probesFor != null) {
@@ -205,7 +198,6 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
       end("the node greets");
     } else if (!ended) {
       greeted = true;
-      refusesCallNumbers = !theirs.takesCallNumbers();
       cancelTimeout();
       watchForSilence();
       flush();

@@ -40,7 +40,7 @@ class ClusterPinTest {
   @Test
   void aNodeThatNamesNoClusterIsNeverCalled() {
     assertThat(pin.hear("a:1", null)).isFalse();
-    assertThat(pin.objectionTo(null)).contains("before 0.5.0");
+    assertThat(pin.objectionTo(null)).contains("not joined");
   }
 
   @Test

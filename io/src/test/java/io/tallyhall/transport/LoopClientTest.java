@@ -29,8 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class LoopClientTest {
   private static final String LOCAL = "local.invalid:1";
@@ -68,9 +66,8 @@ class LoopClientTest {
     assertThat(asked).noneMatch(Request.Relay.class::isInstance);
   }
 
-  @ParameterizedTest
-  @CsvSource({"3, false", "4, true"})
-  void aReportHasANumberOnlyForANodeThatTakesOne(int version, boolean isNumbered) throws Exception {
+  @Test
+  void aNodeOfTheOldestVersionIsSentAReportsNumber() throws Exception {
     EventLoop loop =
         new SingleThreadIoEventLoop(null, Executors.defaultThreadFactory(), BestTransport.POLLERS);
     try (var node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -81,9 +78,10 @@ class LoopClientTest {
       loop.execute(() -> client.resender().send(report, 60_000, answer -> {}));
       try (Socket link = node.accept()) {
         link.setSoTimeout(30_000);
-        link.getOutputStream().write(new Hello(version, "", new ClusterName(1, 0), null).toFrame());
+        link.getOutputStream()
+            .write(new Hello(Hello.OLDEST_VERSION, "", new ClusterName(1, 0), null).toFrame());
 
-        assertThat(firstCallOn(link, address).number() != 0).isEqualTo(isNumbered);
+        assertThat(firstCallOn(link, address).number()).isNotZero();
       }
     } finally {
       loop.shutdownGracefully(0, 1, SECONDS).sync();

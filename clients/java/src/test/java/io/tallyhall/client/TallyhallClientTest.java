@@ -153,10 +153,10 @@ class TallyhallClientTest {
   void anotherProtocolVersionIsSentNothingAndNamed() throws IOException {
     try (var node = new ScriptedNode(r -> ALLOWED);
         var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(2)))) {
-      node.version = 1;
+      node.version = 3;
       Decision decision = client.charge("w", ONE);
       assertThat(decision.status()).isEqualTo(Status.BUSY);
-      assertThat(decision.answer().toString()).contains("protocol version 1");
+      assertThat(decision.answer().toString()).contains("protocol version 3", "upgrade the node");
       assertThat(node.received).isEmpty();
     }
   }

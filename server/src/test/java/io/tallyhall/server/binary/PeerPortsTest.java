@@ -60,12 +60,11 @@ class PeerPortsTest {
   }
 
   @Test
-  void aPortThatLeadsToAnotherNodeOrClusterIsClosedButOneOfRelease06IsNot() {
+  void aPortThatLeadsToAnotherNodeOrClusterIsClosed() {
     hellos.put("b", Hello.of("").answerFrom(CLUSTER, "a"));
     hellos.put("c", Hello.of("").answerFrom(new ClusterName(8, 0), "c"));
-    hellos.put("d", new Hello(3, "", CLUSTER, null));
 
-    assertThat(closedAfter(12, "a", "b", "c", "d")).containsExactly("b", "c");
+    assertThat(closedAfter(12, "a", "b", "c")).containsExactly("b", "c");
   }
 
   @Test
