@@ -67,3 +67,41 @@ Started together on 0.4.0, all three reached format 4 and replayed the earlier k
 
 A ledger that has not applied `Command.Upgrade` still writes an image of version 2, since that number is
 what records it. The history check's allowances for 0.2.0's rules are gone, so an upgrade is judged like any other run.
+
+## What 0.8.0 deleted, and what had to stay
+
+Release 0.7.0 still admitted nodes of 0.5.0 and served protocol versions 2 and 3, though no test ran a load beside them.
+Release 0.8.0 refuses both. A review had put the saving at 1,400 lines, with old node files. It is 282 lines of the product, against 104 new ones.
+
+The estimate assumed that a cluster never runs below format 7, and that is false in three ways:
+
+- Every node starts at format 5, also one of 0.7.0 or 0.8.0. So a new cluster, and a node with an empty disk, send frames of format 5 at first.
+- A cluster that is stopped on 0.5.0 and started on this release runs in its old format until its last member has started. Its nodes exchange old entries, snapshots and claims meanwhile.
+- A member that is dead, and was last seen on 0.6.0, holds the format at 6 until it returns or is removed. Nodes of 0.7.0 may run in such a cluster, and they choose their messages by its format.
+
+So we asked of each piece of code whether it serves a node that *runs* an old release, or a cluster that *is in* an old format. Only the first kind could go.
+
+| Deleted | It served |
+|---|---|
+| Six older forms of answers, and the request with tag 30 | Clients of 0.5.0 and 0.6.0 |
+| Resending a PUT or a listing in an older form, sending calls without their numbers, and waiting on an unknown request or on ticket 0 | A client's calls to nodes of those releases. No request has been added since 0.7.0 |
+| Frames of formats 3 and 4, and frames without a greeting or a mark | Nodes of 0.5.0 |
+| Raft's two messages about seals, the call `testify`, and the last five fields of a `DiskWord` | Nodes of 0.5.0. Release 0.7.0 sends neither message, makes no such call and reads none of those fields |
+| The refusals to let a node of 0.5.0 move, and to vouch for one of 0.6.0 | Such nodes, whose answers are no longer heard |
+
+| Kept | Why |
+|---|---|
+| About 60 lines that ask for the cluster's format, with the snapshot chunks of version 2 and the old forms of claims and recalls | The three cases above. Backups have those chunks too |
+| `Application.receiver`, `Prepared.marksLosses` and a `DiskMark`'s empty list of stamps | Release 0.7.0 reads them, and the marks are stored |
+| The wait of 30 s before a vouch in format 5 | A node of 0.5.0 that is refused may still run and hold a seal. Release 0.7.0 also sends that outcome |
+| The HTTP answers for clients of 0.5.0 and 0.6.0 | HTTP has no hello at which to refuse them. Without `released`, a client of 0.6.0 would drop a stream's work in silence |
+
+| Option | For | Against |
+|---|---|---|
+| **Refuse old nodes, and keep the gates** | Every folder opens as before | Most old forms stay |
+| Send the newest messages whatever the format is | Some gates go | Each receiver of 0.7.0 must be shown to take them in an old format, and some would store what that format lacks |
+| Raise the format to 7 at start-up | The gates go | Nobody could go back after a mistaken first restart, and nodes of 0.7.0 would not know of the rise |
+
+We tried only the first. A few gates, such as the spacing of claims, guard a pace and no bytes. They could go, but each saves a line and changes timing in a state that few tests reach.
+
+An old Java client prints its own error, which names both versions but cannot say what to do. So the node warns of such a caller in its log, once a minute at most.

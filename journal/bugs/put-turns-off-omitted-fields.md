@@ -12,4 +12,4 @@
 
 **Cost.** A program must now name what it turns off. A change's id is as before, so that a resend replays across the upgrade. Two PUTs under one key therefore count as copies if they differ only in whether a default is spelt out.
 
-**Tests.** `OmittedFieldsTest`, `OlderNodeFallbackTest`, `PlansContractTest.aPutKeepsWhatItLeavesOut` and `RestorePlansTest.loggedPutsKeepWhatTheyLeftOut`.
+**Tests.** `OmittedFieldsTest`, `PlansContractTest.aPutKeepsWhatItLeavesOut` and `RestorePlansTest.loggedPutsKeepWhatTheyLeftOut`.

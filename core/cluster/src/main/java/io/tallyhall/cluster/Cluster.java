@@ -92,8 +92,7 @@ public final class Cluster implements ReplicaListener {
             node.claims(),
             seeds);
     this.onlyVoters =
-        new OnlyVoters(
-            base.book, base.rpc, base.replicas, base.routes, file, seeds, identity::isMember);
+        new OnlyVoters(base.book, base.replicas, base.routes, file, seeds, identity::isMember);
     base.transport.shareVerdicts(node.verdicts());
     base.transport.confirmOnlyVotersBy(onlyVoters::confirms);
     this.announcer =

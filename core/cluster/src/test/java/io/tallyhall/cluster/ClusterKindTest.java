@@ -17,7 +17,6 @@ import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.platform.fake.MemoryNotes;
 import io.tallyhall.storage.PieceFile;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -316,25 +315,6 @@ class ClusterKindTest {
 
     assertNeverLeadsAlone(node, 20_000);
     cluster.await("it has caught up", 40_000, () -> node.isReady() && cluster.isWhole(3));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void onlyASingleClusterLetsAnOnlyVoterOfTheLastReleaseGoOn(int size) {
-    TestNode asker = cluster.plan(size).startAll().plan(1).nodes.getLast();
-    asker.start();
-    var testify = new RpcMethod<>("testify", RpcMethod.Nothing.class, RpcMethod.Nothing.class);
-    List<Object> ends = new ArrayList<>();
-    asker.input(
-        () ->
-            asker
-                .cluster
-                .base()
-                .rpc
-                .callAddress("n1:1", testify, RpcMethod.NOTHING, 5_000, ends::add));
-    cluster.run(4_000);
-
-    assertThat(ends).hasSize(size == 1 ? 1 : 0);
   }
 
   /** Grows the cluster as earlier releases did. Returns that node's disk from before. */

@@ -3,8 +3,6 @@ package io.tallyhall.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallyhall.cluster.admin.AdminReply;
-import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.platform.Life;
@@ -192,7 +190,7 @@ class LivesTest {
 
   @Test
   void eachNodeMayMoveAsItIsUpgraded() {
-    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_5);
+    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_7);
     start();
     for (TestNode node : cluster.nodes) {
       node.kill();
@@ -201,25 +199,6 @@ class LivesTest {
       cluster.startAll().run(3_000);
     }
     assertThat(cluster.nodes).allMatch(node -> node.host.lives().of(first.id()) != null);
-  }
-
-  /** It relies on its peers to wait for a majority, which those of this release leave to it. */
-  @Test
-  void aNodeOfTheLastReleaseMovesOnlyOnceItIsUpgraded() {
-    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_5);
-    start();
-    second.format = ClusterFormat.NEWEST;
-    restart(second);
-    first.kill();
-    first.address = "n1-moved:1";
-    first.start();
-    cluster.run(30_000);
-    assertThat(first.isReady()).isFalse();
-
-    first.format = ClusterFormat.NEWEST;
-    restart(first);
-    assertThat(cluster.admin(second, new AdminRequest.ListNodes(), AdminReply.Nodes.class).nodes())
-        .anyMatch(node -> node.peer().equals(first.address));
   }
 
   private void start() {

@@ -22,8 +22,44 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 6, 7})
-  void aClusterKeepsAnEarlierFormatUntilItsLastNodeIsUpgraded(int earlier) {
+  @ValueSource(ints = {5, 6})
+  void aClusterOfAnOlderReleaseGoesOnOnceItsNodesAreAllStartedOnThisOne(int earlier) {
+    TestCluster old = new TestCluster(1).plan(3);
+    old.nodes.forEach(node -> node.format = earlier);
+    old.startAll().run(10_000);
+    old.nodes.forEach(TestNode::kill);
+    for (TestNode next : old.nodes) {
+      assertThat(old.running()).allMatch(node -> formatOf(node) == earlier);
+      next.format = TODAY;
+      next.start();
+      old.run(10_000);
+    }
+    assertThat(old.nodes).allMatch(node -> node.isReady() && formatOf(node) == TODAY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aNodeDoesNotJoinThoseOfAnOlderReleaseAndCanGoBack(int earlier) {
+    TestCluster old = new TestCluster(1).plan(3);
+    old.nodes.forEach(node -> node.format = earlier);
+    old.startAll().run(10_000);
+    TestNode first = old.node("n1");
+    first.kill();
+    old.run(5_000);
+    first.format = TODAY;
+    first.start();
+    old.run(20_000);
+    assertThat(old.nodes).allMatch(node -> node.isReady() == (node != first));
+
+    first.kill();
+    first.format = earlier;
+    first.start();
+    old.await("it is back", 30_000, first::isReady);
+  }
+
+  @Test
+  void aClusterKeepsTheLastReleasesFormatUntilItsLastNodeIsUpgraded() {
+    int earlier = ClusterFormat.RELEASE_0_7;
     TestCluster old = new TestCluster(1).plan(3);
     old.nodes.forEach(node -> node.format = earlier);
     old.startAll().run(10_000);

@@ -394,36 +394,11 @@ class VouchingTest {
   }
 
   @Test
-  void aLearnerDecidesDuringAnUpgradeToo() {
-    askBothBesideTheirLearner(upgradedButForTheLastOf(3), true);
-  }
-
-  @Test
-  void aNodeThatCannotMarkALossMustBeUpgradedFirst() {
-    TestCluster cluster = upgradedButForTheLastOf(3);
-    cluster.nodes.forEach(TestNode::kill);
-    cluster.node("n1").start();
-    cluster.node("n3").start();
-    cluster.run(40_000);
-
-    assertThat(
-            cluster
-                .admin(cluster.node("n1"), new AdminRequest.Vouch("n3"), AdminReply.Failed.class)
-                .message())
-        .contains("nothing changed", "upgrade it first");
-  }
-
-  /** The last holds the format back, but answers as this release does. */
-  private static TestCluster upgradedButForTheLastOf(int size) {
-    TestCluster cluster = new TestCluster().plan(size);
+  void aLearnerDecidesInFormat5Too() {
+    TestCluster cluster = new TestCluster().plan(3);
     cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_5);
-    cluster.startAll();
-    for (TestNode node : cluster.nodes.subList(0, size - 1)) {
-      node.kill();
-      node.format = ClusterFormat.NEWEST;
-    }
     cluster.startAll().run(2_000);
-    return cluster;
+    askBothBesideTheirLearner(cluster, true);
   }
 
   private static void askBothBesideTheirLearner(TestCluster cluster, boolean isDirectory) {

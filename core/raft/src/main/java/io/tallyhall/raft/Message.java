@@ -96,9 +96,6 @@ public sealed interface Message {
     }
   }
 
-  /** From a node of release 0.5.0, which goes on without an answer. */
-  record AboutASeal() implements Message {}
-
   /**
    * An append from a leader that has yet to store its entries after {@code stored}. The receiver
    * takes those only if {@code leaderMillis} is recent; see {@link TimeWitnesses}.

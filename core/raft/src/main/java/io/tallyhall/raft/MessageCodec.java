@@ -30,8 +30,6 @@ final class MessageCodec {
   private static final int HANDOVER = 5;
   private static final int QUESTION = 6;
   private static final int REPORT = 7;
-  private static final int SEAL_REQUEST = 8;
-  private static final int SEAL_GRANT = 9;
   private static final int OFFER = 10;
   private static final int WITNESSED = 11;
   private static final int TIME_QUESTION = 12;
@@ -94,7 +92,6 @@ final class MessageCodec {
         writeHandover(m.handover(), out.u8(SUCCESSION));
         out.u8(m.transferTicks()).bool(m.offered());
       }
-      case Message.AboutASeal _ -> out.u8(SEAL_REQUEST).fixed64(0);
       case Question m -> writeQuestion(m, out.u8(QUESTION));
       case Report m -> {
         if (m.resumedRun() != 0) {
@@ -138,7 +135,6 @@ final class MessageCodec {
       case QUESTION -> readQuestion(in);
       case REPORT, REPORT_WITH_COMMIT -> readReport(0, tag, in);
       case RESUMED -> readReport(in.fixed64(), in.u8(), in);
-      case SEAL_REQUEST, SEAL_GRANT -> skipSeal(tag, in);
       default -> throw new MalformedException("no Raft message has the tag " + tag);
     };
   }
@@ -154,14 +150,6 @@ final class MessageCodec {
         tag == REPORT ? LogId.NONE : LogId.read(in),
         Membership.read(in),
         Membership.read(in));
-  }
-
-  private static Message skipSeal(int tag, ByteReader in) {
-    in.fixed64();
-    if (tag == SEAL_GRANT) {
-      in.fixed64();
-    }
-    return new Message.AboutASeal();
   }
 
   private static void writeAccepted(Accepted reply, ByteWriter out) {

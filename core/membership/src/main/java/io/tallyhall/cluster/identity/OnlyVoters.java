@@ -3,8 +3,6 @@ package io.tallyhall.cluster.identity;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.RpcEndpoint;
-import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
@@ -27,10 +25,6 @@ public final class OnlyVoters {
   private static final String INIT =
       "word that this is the newest disk of a cluster of one or two nodes: if so, run `tallyhall init --existing` on each node";
 
-  /** An only voter of release 0.5.0 asks this, and takes a refusal to answer for a yes. */
-  private static final RpcMethod<RpcMethod.Nothing, RpcMethod.Nothing> MAY_GO_ON =
-      new RpcMethod<>("testify", RpcMethod.Nothing.class, RpcMethod.Nothing.class);
-
   private final AddressBook book;
   private final LocalReplicas replicas;
   private final RouteCache routes;
@@ -41,7 +35,6 @@ public final class OnlyVoters {
 
   public OnlyVoters(
       AddressBook book,
-      RpcEndpoint rpc,
       LocalReplicas replicas,
       RouteCache routes,
       NodeFile file,
@@ -53,13 +46,6 @@ public final class OnlyVoters {
     this.routes = routes;
     this.file = file;
     this.isMember = isMember;
-    rpc.serveGuests(
-        MAY_GO_ON,
-        (_, _, reply) -> {
-          if (isSingle()) {
-            reply.accept(null);
-          }
-        });
   }
 
   /** Whether this node's replica may end its recovery as the group's only voter. */

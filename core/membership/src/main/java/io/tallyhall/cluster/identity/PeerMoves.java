@@ -4,7 +4,6 @@ import io.tallyhall.cluster.identity.RollCall.Answer;
 import io.tallyhall.cluster.identity.RollCall.Standing;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
-import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
@@ -99,8 +98,6 @@ final class PeerMoves {
       refuse(claimant, "it has run in a copy of this cluster");
     } else if (hearsRivalOf(claimant)) {
       refuse(claimant, "it still runs at " + holder.peer());
-    } else if (reliesOnItsPeers(answer)) {
-      refuse(claimant, "a node of 0.5.0 cannot move unaided beside this release; upgrade it");
     } else if (timers.nowMillis() - startedMillis >= HEARD_MILLIS) {
       // Durable before it counts, or a restart here could bring the holder back.
       file.saveContact(claimant, () -> relocate(claimant));
@@ -113,12 +110,6 @@ final class PeerMoves {
       LOG.info("{} has moved to {}", claimant.name(), claimant.peer());
       book.relocate(claimant);
     }
-  }
-
-  /** A node of 0.5.0 counts as soon as its peers take it. */
-  private static boolean reliesOnItsPeers(Answer answer) {
-    RollCall.Move move = answer.move();
-    return answer.self().format() < ClusterFormat.RELEASE_0_6 && move != null && !move.vouched();
   }
 
   /** A disk from before all its peers moved has none at a known address to tell it so. */

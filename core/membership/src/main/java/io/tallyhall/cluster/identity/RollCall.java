@@ -28,7 +28,7 @@ final class RollCall {
    * @param askersGroups if the asker asked about itself, the voters of each group here in which it
    *     votes
    * @param hearsRival it hears the asker's identity at another address
-   * @param adoptions the names of those that have led to its cluster; empty from release 0.6.0
+   * @param adoptions the names of those that have led to its cluster
    */
   record Answer(
       long cluster,

@@ -35,9 +35,6 @@ public final class VouchCommand {
 
   private static final int AT_ONCE = 32;
 
-  private static final String LEAVES_NO_MARK =
-      "runs a release that would let lost keys be decided again, so upgrade it first";
-
   private record Target(Member member, Prepared peers) {}
 
   private final AddressBook book;
@@ -139,12 +136,7 @@ public final class VouchCommand {
 
   private void vouch(Target target, Scope scope, VouchReport report, Runnable done) {
     Prepared peers = target.peers();
-    if (peers.marksLosses()) {
-      probe(peers, scope, statement -> deliver(target.member(), peers, statement, report, done));
-    } else {
-      refuse(target, LEAVES_NO_MARK, report);
-      done.run();
-    }
+    probe(peers, scope, statement -> deliver(target.member(), peers, statement, report, done));
   }
 
   private void probe(Prepared peers, Scope scope, Consumer<Statement> done) {

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import io.tallyhall.cluster.identity.OnlyVoters;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.AsyncSteps;
-import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
@@ -35,9 +34,9 @@ public final class VouchService {
   /**
    * The other members of the replicas in scope, and where to reach those that are known.
    *
-   * @param ranges those replicas' ranges; empty from release 0.5.0
+   * @param ranges those replicas' ranges
    * @param voters the names of their other voters
-   * @param marksLosses false from release 0.6.0
+   * @param marksLosses always true; release 0.7.0 vouches only for a node that says so
    */
   record Prepared(
       long run,
@@ -116,7 +115,7 @@ public final class VouchService {
         book.members(ids),
         replicas.stream().map(ReplicaView::group).toList(),
         replicas.stream().flatMap(this::otherVoters).distinct().map(book::nameOf).toList(),
-        book.self().format() >= ClusterFormat.RELEASE_0_7);
+        true);
   }
 
   private Nodes heard(Nodes asked) {

@@ -232,9 +232,9 @@ public final class AddressBook {
     return true;
   }
 
-  /** The same for a frame that has only a mark of the sender's address, or nothing. */
+  /** The same for a frame that has only a mark of the sender's address. */
   boolean admits(long sender, byte[] addressMark) {
-    Contact contact = addressMark.length == 0 ? null : contacts.get(sender);
+    Contact contact = contacts.get(sender);
     return contact == null || Arrays.equals(contact.addressMark, addressMark);
   }
 

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterFormat {
   /**
-   * Release 0.5.0's. Earlier releases' data is read, but their nodes cannot run beside this one.
+   * Every node starts at this version. Data of earlier ones is read, but nothing is sent in them.
    */
   public static final int RELEASE_0_5 = 5;
 
@@ -28,9 +28,6 @@ public final class ClusterFormat {
 
   /** The newest version that this release reads. */
   public static final int NEWEST = RELEASE_0_8;
-
-  /** A node of 0.5.0 starts at this version, and keeps it until it hears of a later one. */
-  static final int OLDEST_FRAME = 3;
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterFormat.class);
   private static final int MAX_REFUSED = 4_096;
@@ -65,7 +62,7 @@ public final class ClusterFormat {
 
   /** For a frame that does not introduce its sender. */
   boolean admits(long sender, int frameVersion) {
-    return frameVersion >= OLDEST_FRAME
+    return frameVersion >= RELEASE_0_5
         && frameVersion <= newest
         && (refused.isEmpty() || !refused.contains(sender));
   }
@@ -88,13 +85,13 @@ public final class ClusterFormat {
 
   /** An older frame is no objection: a node uses an older version until it hears of this one. */
   @Nullable String objectionTo(Member sender, int frameVersion) {
-    if (sender.format() < RELEASE_0_5) {
-      return "it runs release 0.4.0 or older, which cannot run beside this one. Upgrade every"
-          + " node to 0.5.0 first, or stop them all and start them on this release";
+    if (sender.format() < Math.min(RELEASE_0_7, newest)) {
+      return "it runs release 0.6.0 or older, which cannot run beside this one. Upgrade every"
+          + " node to 0.7.0 first, or stop them all and start them on this release";
     } else if (sender.format() < inUse) {
       return "it reads format %d and the cluster uses %d; upgrade it"
           .formatted(sender.format(), inUse);
-    } else if (frameVersion < OLDEST_FRAME) {
+    } else if (frameVersion < RELEASE_0_5) {
       return "its frame has format %d, which its release never sends".formatted(frameVersion);
     } else if (frameVersion > newest) {
       return "it uses format %d and this release reads %d; upgrade this node"

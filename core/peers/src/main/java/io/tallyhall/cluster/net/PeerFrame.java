@@ -19,14 +19,12 @@ import org.jspecify.annotations.Nullable;
  *     greeting
  * @param cluster 0 from a node that has not been admitted
  * @param to {@link Peers#NOBODY} for whoever has the address
- * @param greeting the sender's {@link Member}, or else the {@link #markOf mark} of its address;
- *     empty in place of that from a node of 0.5.0 that has yet to hear of format 5
+ * @param greeting the sender's {@link Member}, or else the {@link #markOf mark} of its address
  * @param stamp from format 6, unless the frame is for whoever has the address
  */
 record PeerFrame(
     int version, long cluster, long from, long to, byte[] greeting, @Nullable LifeStamp stamp) {
   static final int PART_HEADER_BYTES = 1 + Integer.BYTES;
-  private static final byte[] NO_GREETING = {};
 
   private static final int HEADER_BYTES = 29;
   private static final Peers.Topic[] TOPICS = Peers.Topic.values();
@@ -106,8 +104,7 @@ record PeerFrame(
   }
 
   private static byte[] greeting(ByteBuffer in) {
-    int length = length(in);
-    byte[] greeting = length == 0 ? NO_GREETING : new byte[length];
+    byte[] greeting = new byte[length(in)];
     in.get(greeting);
     return greeting;
   }

@@ -10,22 +10,22 @@ class ClusterFormatTest {
   private final ClusterFormat format = new ClusterFormat(ClusterFormat.NEWEST);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
-  void aNodeBeforeRelease05IsRefusedAndThePathIsNamed(int reads) {
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aNodeBeforeRelease07IsRefusedAndThePathIsNamed(int reads) {
     assertThat(format.admits(reading(reads), reads)).isFalse();
     assertThat(format.admits(reading(reads).id(), reads)).isFalse();
     assertThat(format.objectionTo(reading(reads), reads))
-        .contains("0.4.0 or older", "to 0.5.0 first", "stop them all");
+        .contains("0.6.0 or older", "to 0.7.0 first", "stop them all");
   }
 
-  /** It starts at format 3 until it hears of a later one, as when it joins with an empty disk. */
+  /** It starts at format 5 until it hears of a later one, as when it joins with an empty disk. */
   @ParameterizedTest
-  @ValueSource(ints = {3, 4, 5})
-  void aNodeOfRelease05IsAdmittedUntilFormatSixIsInUse(int uses) {
-    assertThat(format.admits(reading(5), uses)).isTrue();
-    assertThat(format.admits(reading(5).id(), uses)).isTrue();
-    format.raiseTo(6);
-    assertThat(format.objectionTo(reading(5), uses)).contains("upgrade it");
+  @ValueSource(ints = {5, 6, 7})
+  void aNodeOfRelease07IsAdmittedUntilFormatEightIsInUse(int uses) {
+    assertThat(format.admits(reading(7), uses)).isTrue();
+    assertThat(format.admits(reading(7).id(), uses)).isTrue();
+    format.raiseTo(8);
+    assertThat(format.objectionTo(reading(7), uses)).contains("upgrade it");
   }
 
   @Test

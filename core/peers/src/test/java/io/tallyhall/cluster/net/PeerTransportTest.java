@@ -78,7 +78,7 @@ class PeerTransportTest {
     frame();
     byte[] ungreeted = frame();
     assertThat(PeerFrame.decode(ungreeted).introducesSender()).isFalse();
-    for (int version : List.of(ClusterFormat.OLDEST_FRAME - 1, ClusterFormat.NEWEST + 1)) {
+    for (int version : List.of(ClusterFormat.RELEASE_0_5 - 1, ClusterFormat.NEWEST + 1)) {
       ungreeted[0] = (byte) version;
       receiver.receive(ungreeted);
     }

@@ -47,9 +47,6 @@ public final class DiskWitness {
     /** So has what the other lanes of its node remember of the other lanes here. */
     boolean nodeHasTestified;
 
-    /** See {@link DiskWord#recalledRun}. */
-    long recalledRun;
-
     long toldTick = -1;
   }
 
@@ -185,7 +182,6 @@ public final class DiskWitness {
     }
     DiskWord word = DiskWord.decode(bytes);
     Peer peer = peer(from);
-    peer.recalledRun = DiskWord.recalledRun(bytes);
     heedTheNode();
     weigh(from, word);
     if (word.mine().hasCommit()) {
@@ -265,7 +261,7 @@ public final class DiskWitness {
               mayReplace ? synced : DiskMark.NONE,
               peer.heard == null ? kept.asHeardIn(0) : peer.heard,
               peer.heard == null && !isFirsthand);
-      host.peers().send(node, Peers.Topic.DISK_WORD, word.encode(peer.recalledRun));
+      host.peers().send(node, Peers.Topic.DISK_WORD, word.encode());
     }
   }
 

@@ -3,7 +3,6 @@ package io.tallyhall.replication.persistence;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.List;
-import java.util.function.LongConsumer;
 
 /**
  * In that run, a node had synced the group's log through a committed {@code index}.
@@ -23,7 +22,7 @@ public record DiskMark(long run, long group, long index, long membersSince, long
     return new DiskMark(run, group, index, membersSince, lineage);
   }
 
-  /** It has an empty list of stamps, for release 0.5.0 to read. */
+  /** It has an empty list of stamps, as the stored marks of release 0.5.0 have a full one. */
   public ByteWriter write(ByteWriter out) {
     return out.fixed64(run)
         .fixed64(group)
@@ -34,13 +33,8 @@ public record DiskMark(long run, long group, long index, long membersSince, long
   }
 
   public static DiskMark read(ByteReader in) {
-    return read(in, _ -> {});
-  }
-
-  /** Also gives the run of each stamp that release 0.5.0 has put in the mark, oldest first. */
-  public static DiskMark read(ByteReader in, LongConsumer stampedRuns) {
     var mark = new DiskMark(in.fixed64(), in.fixed64(), in.varint(), in.varint(), 0);
-    runsOfStamps(in).forEach(stampedRuns::accept);
+    runsOfStamps(in);
     return mark.asHeardIn(in.fixed64());
   }
 
