@@ -15,7 +15,7 @@ With room for one call in an entry, 1 of 60 seeds stuck on a growth. At the home
 The first guess was that the experiment was unfair, since a real entry takes at least four steps. But a growth was charged once for each of its wallets. With 64 limits that had credit and alerts, 4 of 6 growths stayed `unknown` on a real node.
 
 A growth is now charged once, since that charge already weighs all the wallets. All six get their answer. The tests are `GrowthOnManyWalletsTest` and `growth-on-many-wallets-is-never-decided.py`.
-The simulation leaves room for two calls, which is what a growth needs. That shrinks 30% of the seeds. With every seed shrunk and more customers than usual, 70 seeds passed.
+The simulation leaves room for two calls, which is what a growth needs. That shrinks 30% of the seeds. With every seed shrunk and more customers than usual, 70 seeds passed. So did the 57 shrunk ones among the first 200, of which 23 spent an allowance of calls.
 
 ## What held
 
@@ -45,10 +45,13 @@ An independent checker recorded every call on three real nodes with assertions o
 |---|--:|--:|--:|
 | An upgrade from 0.7.0, node by node, with alerts and keyed PUTs | 44,832 | 102,066 | 0 |
 | Three workspaces with 1,000 grants each, beside pauses, a kill and a one-way cut | 20,061 | 168,616 | 0 |
+| An upgrade with 700 grants on each of those three | 36,699 | 199,354 | 0 |
+| An upgrade after the earlier formats' rules had moved | 37,608 | 161,710 | 0 |
+| The checker as it stands, near the release: a kill, a pause, two cuts, an emptied disk and two kills of all nodes | 67,053 | 594,598 | 0 |
 
-After each of these, most leaders were moved to each node in turn, and all three nodes gave the same usage, grants and subjects. The checker noticed each of eleven falsifications of the first record.
+In each upgrade, two pauses or cuts came between the restarts. After each of the first four runs the leaders were moved to each node in turn, though not all moves succeeded, and the nodes gave the same usage, grants and subjects. Their images were not compared. The checker noticed each of eleven falsifications of the first record.
 
-Three things went wrong with the runs themselves.
+The runs had only 400 to 1,000 new keys a second, since the machine was overloaded. Even so, some calls took over two minutes to be decided, which was not traced. Three things went wrong with the runs themselves.
 
 - The first, at 2,500 keys a second on four cores of an overloaded machine, ended in a storm of resends in which almost no key was decided for a minute. It was stopped and not judged, and 0.7.0 was not tried at that load.
 - The checker assumes that a rare subject never reaches its limit. At a low rate that limit was 945, and it flagged 19 denials. Judged exactly, like those of the busy subjects, all were right.
