@@ -15,7 +15,7 @@ The bugs that are certain are in the [known issues](../docs/known-issues.md). Wh
 - A split or merge under 0.6.0 may lose the mark of a `vouch` from during the upgrade.
 - A pair that goes back to 0.5.0 and grows there has no guard against its old disks. ([story](single-or-replicated.md))
 - After a reboot, `init --existing` may accept an old folder whose seeds name only one peer.
-- A virtual machine that is reverted with its memory goes on from old state. The page of promises omits that, and the trial folders, where it says where they end.
+- If both followers of a range stop on a bug within 250 ms before its merge, and the leader's disk is lost before they are repaired, keys can be lost. That is from reading. ([story](checks-of-0.8-faults.md))
 
 ### Bills
 
@@ -28,6 +28,7 @@ The bugs that are certain are in the [known issues](../docs/known-issues.md). Wh
 - A benchmark beside 630 million keys counted answers that it did not expect, and did not say which. ([story](records-at-size.md))
 - In three upgrades from 0.6.0 under load, the credit of 15 workspaces was off by up to 473 units. That fits the bugs of 0.6.0, but none was traced.
 - In a split workspace, a `record` that is resent after a vouch for an old disk may count its lost copy's credit or overage twice. That is from reading.
+- Behind Traefik and Envoy, a user who hangs up while the proxy connects to the application stays billed. That is from reading. ([story](checks-of-0.8-edges.md))
 
 ### Restores
 
@@ -69,6 +70,8 @@ A seed repeats its run only on the build that found it. The first four ran with 
 - A frozen node left up to 11 calls unanswered. ([story](frozen-nodes.md))
 - A later life at another address that only one rebooted peer recalls may still part two nodes. ([story](lives.md))
 - Once, a node whose peers were frozen did not say within 120 s that it doubted tokens. It did not recur in 14 rounds.
+- On overloaded cores, a checker's load of 2,500 keys a second collapsed into resends, and some calls at lower rates took over two minutes. Release 0.7.0 was not run beside it. ([story](checks-of-0.8-ledger.md))
+- A bug can still end a node if it keeps a range's state from being encoded, and `backup` fails if the head of a stored state is unreadable. No trigger is known. ([story](containment.md))
 
 ## Memory
 
