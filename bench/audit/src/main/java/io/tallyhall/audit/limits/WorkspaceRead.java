@@ -44,13 +44,14 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
     for (String name : workspace.limitNames()) {
       switch (read.answer()) {
         case Answer.Usage usage -> {
+          long live = rows(name).stream().filter(row -> !row.deleted()).count();
           // A limit that no longer keeps the period is left out, but only beside one that does.
+          // That may be the one which it replaced.
           boolean leftOut =
-              rows(name).isEmpty()
+              live == 0
                   && (!usage.limits().isEmpty()
                       || workspace.limitNames().stream()
                           .anyMatch(other -> mayAskWhileAbsent(other, settings)));
-          long live = rows(name).stream().filter(row -> !row.deleted()).count();
           boolean excused =
               (leftOut && mayAskOutsideKeptPeriods(name, settings))
                   || (live == 0 && mayAskWhileAbsent(name, settings));
