@@ -67,11 +67,18 @@ final class ThrowingRelease {
     cluster.release().plantInApply(random.scaleBetween(1, KEYS), faulty::equals);
     runLoadAmidFaults();
     cluster.release().endPlanting();
+    // Healing may just have started the node, which reports its replicas only in its first turn.
+    progress.demand("reporting the replica that stopped", () -> hasReportedItsStops(faulty));
     if (faulty.replicas().stream().anyMatch(view -> view.voters().size() < 3)) {
       mend(faulty);
     }
     progress.demand("rebuilding the replica that stopped", () -> faulty.stops().isEmpty());
     cluster.release().mend(faulty);
+  }
+
+  private static boolean hasReportedItsStops(Machine machine) {
+    Set<Long> reported = machine.replicas().stream().map(ReplicaView::group).collect(toSet());
+    return machine.stops().stream().map(ReplicaStop::group).allMatch(reported::contains);
   }
 
   private void throwEverywhere() {
