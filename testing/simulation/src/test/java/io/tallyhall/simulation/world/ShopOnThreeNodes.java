@@ -15,13 +15,14 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.node.admission.Admission;
 import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.StateMachine;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.load.SimulatedCaller;
 import io.tallyhall.storage.StorageSettings;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 
 /** One workspace on three nodes with default settings, and a caller as patient as a forwarder. */
 abstract class ShopOnThreeNodes {
@@ -34,6 +35,7 @@ abstract class ShopOnThreeNodes {
   SimulatedCluster cluster;
   SimulatedCaller caller;
   StorageSettings storage = Tuning.DEFAULTS.storage();
+  BiFunction<Machine, StateMachine.Factory, StateMachine.Factory> around = (_, ranges) -> ranges;
   int room = Admission.MOST_ROOM;
   long patienceNanos = 10 * SECOND;
 
@@ -55,25 +57,7 @@ abstract class ShopOnThreeNodes {
 
   /** The cluster has that many nodes, and each range lies on three. */
   void startAmong(int nodes, int ways) {
-    world = new World(1, START_MS, 20_000_000, null);
-    Tuning usual = Tuning.DEFAULTS;
-    cluster =
-        new SimulatedCluster(
-            world,
-            nodes,
-            3,
-            MILLI,
-            (_, listener) ->
-                new Tuning(
-                    storage,
-                    usual.replication(),
-                    usual.placement(),
-                    UnaryOperator.identity(),
-                    listener));
-    cluster.machines().forEach(machine -> machine.leastRoom = machine.mostRoom = room);
-    cluster.machines().forEach(Machine::start);
-    assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
-    caller = new SimulatedCaller(world, cluster, new History());
+    found(nodes, START_MS);
     expect(put(1_000), Status.OK);
     if (ways > 1) {
       List<Object> replies = new ArrayList<>();
@@ -82,6 +66,29 @@ abstract class ShopOnThreeNodes {
       assertThat(world.runUntil(() -> !replies.isEmpty(), 20 * SECOND)).isTrue();
     }
     world.runFor(10 * SECOND);
+  }
+
+  /** An empty cluster in a new world. */
+  void found(int nodes, long startMs) {
+    world = new World(1, startMs, 20_000_000, null);
+    Tuning usual = Tuning.DEFAULTS;
+    cluster =
+        new SimulatedCluster(
+            world,
+            nodes,
+            3,
+            MILLI,
+            (machine, listener) ->
+                new Tuning(
+                    storage,
+                    usual.replication(),
+                    usual.placement(),
+                    ranges -> around.apply(machine, ranges),
+                    listener));
+    cluster.machines().forEach(machine -> machine.leastRoom = machine.mostRoom = room);
+    cluster.machines().forEach(Machine::start);
+    assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
+    caller = new SimulatedCaller(world, cluster, new History());
   }
 
   Machine homeLeader() {
