@@ -172,6 +172,39 @@ class ReadinessTest {
     assertThat(stale.host.view(range.group()).voters()).contains(former.id());
   }
 
+  @Test
+  void aNodeDoesNotWaitForAWitnessThatHasLeftTheCluster() {
+    TestCluster cluster = new TestCluster();
+    cluster.placement = PlacementSettings.DEFAULTS.mergingAfter(10_000);
+    TestNode node = cluster.plan(3).startAll().node("n1");
+    TestNode witness = cluster.node("n3");
+    cluster.admin(node, new AdminRequest.Split("wide", 2, true, 0), AdminReply.Ranges.class);
+    cluster.run(5_000);
+    MemoryDisk beforeTheMerge = witness.disk.copy();
+    int ranges = cluster.groups().size();
+    cluster.admin(node, new AdminRequest.Split("wide", 1, false, 0), AdminReply.Ranges.class);
+    cluster.await("a merge", 120_000, () -> cluster.groups().size() < ranges);
+    cluster.run(60_000);
+
+    // It names a range that has merged away, and is gone before it can take that back.
+    witness.kill();
+    witness.disk = beforeTheMerge;
+    witness.served.clear();
+    cluster.severed.add(List.of(witness.address, cluster.node("n2").address));
+    node.kill();
+    witness.start();
+    node.start();
+    cluster.await("the question", 20_000, () -> witness.served.containsKey("votes-in"));
+    cluster.run(10);
+    witness.wipe();
+    cluster.severed.clear();
+    cluster.run(5_000);
+    assertThat(node.isReady()).isFalse();
+
+    witness.start();
+    cluster.await("it is ready", 60_000, node::isReady);
+  }
+
   private static RangeDescriptor forgetTheOnlyRangeOfN4(TestCluster cluster) {
     return forgetTheOnlyRangeOfN4(cluster, 1);
   }

@@ -232,11 +232,19 @@ public final class DirectoryProtocol {
 
   public record Ids(List<Long> ids) {}
 
-  /** Asks where that node votes, and for the descriptors of up to a page of groups. */
-  public record SeatsOf(long node, List<Long> described) {}
+  /**
+   * Asks where that node votes, and for the descriptors of up to a page of groups.
+   *
+   * @param witnesses nodes whose word the asker awaits
+   */
+  public record SeatsOf(long node, List<Long> described, List<Long> witnesses) {}
 
-  /** The groups in which a node votes, and the descriptors that it asked for. */
-  public record Seats(List<Long> groups, RangePage described) {}
+  /**
+   * The groups in which a node votes, and the descriptors that it asked for.
+   *
+   * @param gone the witnesses that are no members, if the directory answers
+   */
+  public record Seats(List<Long> groups, RangePage described, List<Long> gone) {}
 
   /**
    * @param leaderless ranges whose last known leader is down or no longer leads

@@ -97,7 +97,8 @@ record DirectoryQueries(
             .filter(group -> group.voters().contains(asked.node()))
             .map(RangeDescriptor::group)
             .toList(),
-        page(asked.described().stream().limit(DirectoryProtocol.PAGE).toList()));
+        page(asked.described().stream().limit(DirectoryProtocol.PAGE).toList()),
+        asked.witnesses().stream().filter(node -> state.listed(node) == null).toList());
   }
 
   /** Some of the ranges that may have no leader. In a large cluster, each costs new connections. */
