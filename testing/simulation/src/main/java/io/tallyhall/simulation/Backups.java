@@ -14,6 +14,7 @@ import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The backups of one seed, if it takes any. One of them is restored at the end. */
@@ -67,6 +68,11 @@ final class Backups {
 
   /** On a healed cluster a backup must finish, whatever earlier runs left in the folder. */
   void runOnceHealed() {
+    runOnceHealed(Machine::isReady);
+  }
+
+  /** Each machine must end as ready as it can be, by that test. */
+  void runOnceHealed(Predicate<Machine> isSettled) {
     if (taken && (!job.holdsOneOfThisCluster() || random.chance(0.4))) {
       progress.demandCommand(job::run, job::failure, true);
       job.save().ifPresent(this::offer);
@@ -74,7 +80,9 @@ final class Backups {
     if (taken && scenario.faults().contains(Fault.CLOCK_JUMP) && random.chance(0.7)) {
       job.runAsAClockGoesWrong();
       chosen = job.save().orElseThrow();
-      progress.demand("getting ready after a wrong clock", cluster::isReady);
+      progress.demand(
+          "getting ready after a wrong clock",
+          () -> cluster.machinesInService().stream().allMatch(isSettled));
     }
   }
 

@@ -67,18 +67,15 @@ final class ThrowingRelease {
     cluster.release().plantInApply(random.scaleBetween(1, KEYS), faulty::equals);
     runLoadAmidFaults();
     cluster.release().endPlanting();
-    // Healing may just have started the node, which reports its replicas only in its first turn.
-    progress.demand("reporting the replica that stopped", () -> hasReportedItsStops(faulty));
+    // A node that has just started stops a replica as it replays, and shows its replicas later.
+    progress.demand(
+        "showing the replica that stopped",
+        () -> faulty.stops().isEmpty() || !faulty.replicas().isEmpty());
     if (faulty.replicas().stream().anyMatch(view -> view.voters().size() < 3)) {
       mend(faulty);
     }
     progress.demand("rebuilding the replica that stopped", () -> faulty.stops().isEmpty());
     cluster.release().mend(faulty);
-  }
-
-  private static boolean hasReportedItsStops(Machine machine) {
-    Set<Long> reported = machine.replicas().stream().map(ReplicaView::group).collect(toSet());
-    return machine.stops().stream().map(ReplicaStop::group).allMatch(reported::contains);
   }
 
   private void throwEverywhere() {
@@ -90,7 +87,7 @@ final class ThrowingRelease {
         nemesis.restartEverything();
         demandThatOtherRangesGoOn();
       }
-      backups.runOnceHealed();
+      backups.runOnceHealed(machine -> machine.isReady() || inheritsAWaitingRange(machine));
       if (stoppedGroups().size() != 1) {
         throw new Violation("containment", "one entry has stopped " + stoppedGroups());
       }
@@ -128,16 +125,24 @@ final class ThrowingRelease {
   }
 
   /** The stopped range's, and those of a neighbour that it was about to absorb. */
-  private List<Bounds> waitingBounds() {
+  private Stream<ReplicaView> waitingViews() {
     Set<Long> stopped = stoppedGroups();
     return views()
         .filter(
             view ->
                 stopped.contains(view.group())
-                    || (view.seal() != null && stopped.contains(view.seal().into())))
-        .map(ReplicaView::bounds)
-        .filter(Objects::nonNull)
-        .toList();
+                    || (view.seal() != null && stopped.contains(view.seal().into())));
+  }
+
+  private List<Bounds> waitingBounds() {
+    return waitingViews().map(ReplicaView::bounds).filter(Objects::nonNull).toList();
+  }
+
+  /** Such a range cannot replace the replica of the machine's earlier disk until it is mended. */
+  private boolean inheritsAWaitingRange(Machine machine) {
+    return waitingViews()
+        .flatMap(view -> Stream.concat(view.voters().stream(), view.learners().stream()))
+        .anyMatch(machine.formerIdentities()::contains);
   }
 
   private Stream<ReplicaView> views() {
