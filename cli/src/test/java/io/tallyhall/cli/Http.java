@@ -23,6 +23,7 @@ public record Http(HttpClient client, String url, List<String> headers) {
   private static final JsonMapper JSON = new JsonMapper();
   private static final HttpClient PLAIN = builder().build();
   private static final Set<String> NOT_FINAL = Set.of("moving", "busy", "unknown");
+  private static final int MAX_TICKETS = 3;
   private static final int MAX_ATTEMPTS = 30;
 
   public record Response(int code, HttpHeaders headers, String body) {
@@ -117,15 +118,25 @@ public record Http(HttpClient client, String url, List<String> headers) {
   /** Resends as the contract tells callers to. */
   public Response send(String method, String path, String body) {
     byte[] bytes = body.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+    Response response = resend(method, path, bytes);
+    for (int i = 1; response.code() == 428; i++) {
+      response = header("Tallyhall-Ticket", response.text("/ticket")).resend(method, path, bytes);
+      // A new leader spoils the ticket, and only a new one helps.
+      if (i < MAX_TICKETS && response.code() == 503) {
+        response = resend(method, path, bytes);
+      }
+    }
+    return response;
+  }
+
+  private Response resend(String method, String path, byte[] bytes) {
     Response response = once(method, path, bytes);
     for (int i = 1;
         i < MAX_ATTEMPTS && response.code() > 500 && NOT_FINAL.contains(response.status());
         i++) {
       response = once(method, path, bytes);
     }
-    return response.code() == 428
-        ? header("Tallyhall-Ticket", response.text("/ticket")).send(method, path, body)
-        : response;
+    return response;
   }
 
   public Response once(String method, String path, byte[] body) {
