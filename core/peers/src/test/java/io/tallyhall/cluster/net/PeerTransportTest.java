@@ -130,6 +130,22 @@ class PeerTransportTest {
   }
 
   @Test
+  void aGreetingFromAnotherAddressOnlyClaimsThatPlace() {
+    AddressBook book = new AddressBook(clock, member(1));
+    book.learn(List.of(member(2)));
+    List<Member> claims = new ArrayList<>();
+    book.listenToMoves((_, claimant) -> claims.add(claimant), (_, _) -> {});
+    Member copy =
+        new Member(
+            2, 9, "n2", "http", "binary", "other", "zone", "host", ClusterFormat.NEWEST, 0, 1);
+
+    assertThat(book.admits(copy)).isFalse();
+    assertThat(claims).containsExactly(copy);
+    assertThat(book.member(2)).isEqualTo(member(2));
+    assertThat(book.admits(member(2))).isTrue();
+  }
+
+  @Test
   void theAddressBookForgetsTheLeastRecentlyUsed() {
     AddressBook book = new AddressBook(clock, member(1));
     for (long id = 2; id < 2 * AddressBook.CAPACITY; id++) {
