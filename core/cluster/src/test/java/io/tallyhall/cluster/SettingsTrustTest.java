@@ -154,13 +154,23 @@ class SettingsTrustTest {
 
   @Test
   void aDrainedNodeTrustsItsCopyInFormat5() {
+    restartADrainedNode(ClusterFormat.RELEASE_0_5, ClusterFormat.RELEASE_0_5);
+  }
+
+  @Test
+  void aDrainedNodeTrustsItsCopyDuringAnUpgrade() {
+    restartADrainedNode(ClusterFormat.RELEASE_0_7, ClusterFormat.NEWEST);
+  }
+
+  private void restartADrainedNode(int formatOfAll, int itsNextFormat) {
     TestCluster cluster = new TestCluster().plan(4);
-    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_5);
+    cluster.nodes.forEach(node -> node.format = formatOfAll);
     TestNode drained = cluster.startAll().node("n4");
     cluster.admin(drained, new AdminRequest.Drain("n4", false), Done.class);
     cluster.await("the drain", 60_000, () -> drained.cluster.replicas().all().isEmpty());
 
     drained.kill();
+    drained.format = itsNextFormat;
     drained.start();
 
     awaitTrust(cluster, cluster.nodes.stream().map(Watcher::new).toList());

@@ -401,6 +401,19 @@ class VouchingTest {
     askBothBesideTheirLearner(cluster, true);
   }
 
+  @Test
+  void aLearnerDecidesDuringAnUpgradeToo() {
+    TestCluster cluster = new TestCluster().plan(3);
+    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_7);
+    cluster.startAll();
+    for (TestNode node : cluster.nodes.subList(0, 2)) {
+      node.kill();
+      node.format = ClusterFormat.NEWEST;
+    }
+    cluster.startAll().run(2_000);
+    askBothBesideTheirLearner(cluster, true);
+  }
+
   private static void askBothBesideTheirLearner(TestCluster cluster, boolean isDirectory) {
     List<TestNode> pair = List.of(cluster.directoryLeader(), cluster.node("n2"));
     long range = isDirectory ? 0 : pair.getLast().cluster.replicas().led().getFirst().group();
