@@ -723,3 +723,55 @@ The reference's changes were judged against the manual. None contradicts it, and
 ## The last commits of 0.7.0
 
 `ProtocolVersionTest` now expects the node's name at the end of a hello of version 4. Another model found it as strict, by reading. `restore-repays-subject-with-room-of-open-hold` was split into the story that is fixed and the one that is open, and no other model has checked that.
+
+## Release 0.8.0
+
+A model that had not written a change judged it, by reading. No model read every removed line, and [some changes have no second opinion](#not-judged-for-080).
+
+### Looser, because the product's rule changed
+
+| Tests | Change and verdict |
+|---|---|
+| `DueOrderTest`, `EitherOrderTest`, `charges-overtake-stream-while-third-range-is-away` | An overrun keeps no room now. They require exact `used` and `overage`, which is as strict as that rule allows. |
+| `RestoredCustomersTest` | A restore may name more workspaces, and the floor of unnamed ones fell from half to one a seed. Those are compared as strictly. New seeds hide large holds from the log. A `release` line now stays in the log if its key has reports, as the manual requires. |
+| The simulation's `RestoredUsage` | In a period that the restore has named, a key within 1 s of its limit's beginning or end may count or not. That fits the rule that a restore is exact or says so, but it leaves little to check for a limit that lived only seconds. Other periods are as strict. |
+| `stored-withdrawals-outwait-retention` | Each call must be refunded or logged, since a forgotten key cannot be refunded. It compares counts, and not keys. |
+| `AlertAudit`, `AlertCustomer` | The audit accepts either extreme of a row's refunds, which is all that a row tells. **`AlertCustomer` is weak**: it rules out two denials' alerts at one stage only in seeds with no rise, which are few. `AlertsTest` checks the stages exactly. |
+| The simulation's [excuses for clocks and slow voters](seeds-of-0.8.md#where-the-simulation-asked-too-much) | They apply outside the promises, and no check of an answer changed. Two of them set all clocks right, so those seeds test a little less. |
+| Tests of protocol versions 2 and 3, and of nodes before 0.7.0 | They went with that support. `ProtocolVersionTest`, `ClusterFormatTest` and `UpgradeTest` require the refusal. Upgrades from older releases are tested with all nodes stopped, and rolling ones from 0.7.0. |
+
+Four known issues became stated limits, since no rule on the nodes can tell them from honest cases. Their scripts had been expected to fail, and now assert the weaker promise.
+
+| Script | Verdict |
+|---|---|
+| `old-folders-of-moved-cluster` | It is exact. Callers with the epoch get `busy`, and all 24 keys are decided anew for those without. |
+| `trial-folder-continues-stopped-cluster` | It is exact, with all 48 keys through each node. It now reboots the machines, so it no longer covers a start without a reboot. |
+| `no-way-back` | A key must be kept, or out of reach. It bounds the second kind by the number of keys in ranges that `status` names, and does not match them one by one. Its control, in which a `vouch` had to lose nothing, is gone. |
+| `snapshots-around-a-move` | **It is weak.** No key may be gone or decided again, but it passes with every key out of reach if `status` is not healthy. Its control is gone too. |
+
+### Too loose, and tightened
+
+| Tests | Change |
+|---|---|
+| `VouchingTest`'s learner, `SettingsTrustTest`'s drained node | They no longer ran beside nodes of another release. Both do again, in an upgrade from 0.7.0. |
+| `WorkFileTest` | Two forms with a caller's own fields had been changed to suit a wrong refusal, and are back. |
+| `ManyGrantsTest` | It ran only in format 7, and now runs in format 8 too. |
+
+### As strict, or stricter
+
+These are `AlertsTest`, `ReplacedLimitTest`, `LineItemsTest`, `ReportTest`'s replacements, `OmittedFieldsTest`, `PlansContractTest`, `PriceList`, `BackgroundResolverTest`, the export's tests and history-check's `alerts.py`.
+So are the scripts `stop-closes-ports-before-proxies-notice`, `nginx-gate-bills-refused-users`, `gate-drops-records-for-want-of-room`, `revoked-token-drops-stored-withdrawals` and `late-unnumbered-report-counts-as-new`, and the three that now wait for format 8.
+
+The release test's small runtime gained the module `jdk.net`, which the HTTP client needs. No check changed, but a runtime that a user has cut down needs that module too.
+
+### Not judged for 0.8.0
+
+Only their authors have checked these.
+
+- **Restores.** `LostHomeTest`, `RestoreRacingChangesTest`, `RestoreDifferentialTest`, `RestoreRoughTimesTest`, `FormatsTest`, `ImageMergerTest`, `RestoreTargetTest`, `BackupCommandsTest`, the tests of credits, plans, grants, subjects, purges, losses and changes, and most of the scripts. Many now accept a named workspace, and some cases were deleted.
+- **Clients and the console.** The tests of resumed holds and of abandoned work, Python's SIGTERM test, `support.test.js`, and the hellos of version 5.
+- **Gateways.** `GateTest`, `test_envoy.py`, the Traefik test that moved to `test_access_log.py`, and the scripts that replaced those on records after a `vouch` or beside a lost range.
+- **Deleted cases.** `largest-limit-gets-no-room-from-refund`, `new-leader-does-not-tell-of-overrun`, and two on the upgrade from 0.6.0: `old-python-client-cannot-turn-option-off` and `period-ended-on-old-release-rolls-no-more`.
+- **The simulation's last changes.** `WorkspaceRead`'s rule for a replaced limit, the wait for a node's stopped replicas, and the excuse for a node on a new disk beside a stopped range.
+- **Small changes.** `WalletOpenerTest`, one more class that `ArchitectureTest` lets import `earlier`, and the ported planted bugs, some of which were not run again.
+- **The three tightenings above.**
