@@ -774,4 +774,6 @@ Only their authors have checked these.
 - **Deleted cases.** `largest-limit-gets-no-room-from-refund`, `new-leader-does-not-tell-of-overrun`, and two on the upgrade from 0.6.0: `old-python-client-cannot-turn-option-off` and `period-ended-on-old-release-rolls-no-more`.
 - **The simulation's last changes.** `WorkspaceRead`'s rule for a replaced limit, the wait for a node's stopped replicas, and the excuse for a node on a new disk beside a stopped range.
 - **Small changes.** `WalletOpenerTest`, one more class that `ArchitectureTest` lets import `earlier`, and the ported planted bugs, some of which were not run again.
+- **The tests' HTTP caller.** It now takes a new ticket when a node asks for one. `SecurityTest` had failed on that `busy` under load.
+- **The planted bug `last-greeting-wins`.** The test that caught it went with the upgrade from 0.5.0, and a direct test of the address book took its place.
 - **The three tightenings above.**

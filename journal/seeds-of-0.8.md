@@ -64,3 +64,36 @@ A seed took about 4 s of a core on a crowded machine, so these are far fewer tha
 | 8040064 | The simulation counted on a backup from before an adoption, whose folder it then emptied | It takes a whole one first |
 
 All three pass on that build with these fixes.
+
+## The hunt on `5fb371a4`
+
+A run from seed 880,000,000 was stopped after something over 520 seeds, and six had failed. One is an open loss, one was a stall of the product, and in four the simulation or its audit was at fault. All but the first pass on that build with the changes.
+
+| Seeds | What happened | Change |
+|---|---|---|
+| 880000025 | A subject's daily limit was replaced by one by the minute, and its usage was read for an instant three minutes back. The live limit no longer kept that period and was left out, while the replaced one still had its last day and was shown as deleted. The manual says both. The audit excused a limit that was left out only if no row had its name | The audit now looks only at live rows. It still demands one while the live limit may be asked for that period, and refuses a live limit that is called deleted (`ReplacedLimitAuditTest`) |
+| 880000065 and 880000424 of `5fb371a4` | A lone node restarted just as the faults ended, and a planted bug stopped a replica as it replayed. The node showed no replicas yet, so the simulation missed that it had no peer to rebuild from, and never gave it the mended release | The simulation waits until that node shows its replicas |
+| 880000202 of `5fb371a4` | A backup beside a stopped range demanded that every node be ready. One was on a new disk, and its old one had that range, so it [waits for the mended release](../docs/failures.md) | That step excuses only a node whose earlier identity is a member of a waiting range. It must still be ready once the release is mended |
+
+### A witness that had left was awaited for good
+
+In seed 880000156 a node restarted and asked its peers which ranges count on it. One peer had just come back with old files, and named five ranges that had long merged away. It lost its identity before it was asked again.
+Since the [fix above](#a-missing-range-was-forgotten), a range stays missing until whoever named it answers, and that identity never would. The node stayed unready, and only a restart would have ended that.
+
+The node now tells the directory which witnesses are silent, and stops waiting for those that are no members. A silent member is still awaited. We chose this over a timeout, which would have undone the earlier fix.
+`ReadinessTest.aNodeDoesNotWaitForAWitnessThatHasLeftTheCluster` fails without the change. It was not run on real processes.
+
+While a node of 0.7.0 answers for the directory, it names no witness as gone, so by reading that wait can last until it is upgraded.
+
+### A salvage over the backup of a stopped slice
+
+A slice of a split workspace answers a caller as soon as its home's verdict arrives, and stores the verdict in its next entry. A backup normally waits for that entry.
+In seed 880000521 that very entry met the planted bug, so the backup took the slice with the claim still open, and warned that it lacked the entry. The backup was whole all the same, since its image of home had the verdict.
+
+The bug was then mended, and home forgot the verdict once the slice had stored it. Later the slice lost all its machines, and home did not. The salvage took the slice from the backup and home from a survivor, so the verdict was in neither.
+The slice's first open claim was number 21, and the first verdict that home still had was number 23.
+
+The first guess was the rule that drops an open hold from before a split, but that slice had not split since. `StoppedSliceBackupTest` shows the loss without a seed. The same backup restores the key if it is not salvaged over, and so does the salvage if the slice did not stop.
+In that test the charge's usage is lost with its key, so the two agree, as for a call that came after the backup.
+
+A fix must keep the earlier image of home beside the later one, or put the verdicts into the slice's image when the backup is taken. Both change what a backup stores, and neither is built yet. The audit is as strict as it was.
