@@ -76,7 +76,14 @@ def test_nginx_never_takes_every_node_out_of_service() -> None:
 def test_an_answer_does_not_wait_for_a_stalled_one_in_its_batch(
     urls: dict[str, str], cluster: Cluster, workspace: str
 ) -> None:
+    def ranges_of(name: str) -> set[int]:
+        found = cluster.http.get("/v1/admin/ranges", params={"workspace": name}).json()["ranges"]
+        return {each["id"] for each in found}
+
+    # A stall holds up the whole range, so the two must not share one.
     stalled = uuid.uuid4().hex
+    while ranges_of(stalled) & ranges_of(workspace):
+        stalled = uuid.uuid4().hex
     cluster.put(stalled, "tokens", 1_000, "lifetime", "tokens")
     assert cluster.post("/v1/admin/split", workspace=stalled, ways=2)["status"] == "ok"
     # A split answers as its stall begins.
