@@ -1,6 +1,7 @@
 package io.tallyhall.cluster;
 
 import io.tallyhall.cluster.identity.PlaceClaims;
+import io.tallyhall.cluster.load.LaneLoads;
 import io.tallyhall.cluster.membership.Siblings;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.LaneVerdicts;
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public record NodeMembership(
     Siblings siblings,
+    LaneLoads loads,
     PlaceClaims claims,
     LaneVerdicts verdicts,
     AtomicLong latestStampMs,
@@ -21,6 +23,7 @@ public record NodeMembership(
   public static NodeMembership of(int lanes, Disk folder) {
     return new NodeMembership(
         new Siblings(lanes, folder),
+        new LaneLoads(lanes),
         new PlaceClaims(),
         new LaneVerdicts(),
         new AtomicLong(),

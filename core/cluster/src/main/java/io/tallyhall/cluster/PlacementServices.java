@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.cluster.load.LaneLoads;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
@@ -7,6 +8,7 @@ import io.tallyhall.cluster.placement.BalancePlanner;
 import io.tallyhall.cluster.placement.Balancer;
 import io.tallyhall.cluster.placement.FailureDetector;
 import io.tallyhall.cluster.placement.HandoffHook;
+import io.tallyhall.cluster.placement.LanePacker;
 import io.tallyhall.cluster.placement.LanePairer;
 import io.tallyhall.cluster.placement.LeadershipTransfer;
 import io.tallyhall.cluster.placement.MergePolicy;
@@ -41,6 +43,7 @@ final class PlacementServices {
       LocalRanges ranges,
       NodeLoadMeter meter,
       PeerLoads peerLoads,
+      LaneLoads laneLoads,
       PlacementSettings settings,
       HandoffHook hook,
       ReplicationPolicy replicas) {
@@ -97,6 +100,7 @@ final class PlacementServices {
             settings,
             repairer,
             regrouper,
+            new LanePacker(site, offers, relocations, laneLoads, settings.callsPerLane()),
             new LanePairer(site, offers, moveRequester, relocations, regrouper),
             balancer,
             splitPolicy,

@@ -53,7 +53,9 @@ final class SmallSizes implements SimulatedCluster.Tuner {
                 : random.scaleBetween(1_000, 12_000),
             random.chance(0.7));
     expiringAtOnce = random.pickInt(1, 4, Tuning.DEFAULTS.expiringAtOnce());
-    placement = withoutMerges.mergingAfter(random.pickInt(0, 100, 400, 2_000));
+    int mergeAfterMs = random.pickInt(0, 100, 400, 2_000);
+    // From no draw of its own, so that recorded seeds keep their faults.
+    placement = withoutMerges.mergingAfter(mergeAfterMs).withCallsPerLane(mergeAfterMs % 400 == 0 ? mergeAfterMs / 2.0 : 0);
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param slow null unless it is much slower than its peers
  * @param standsIn ranges still list the folder that it replaced. An operator may yet put that one
  *     back, so this one takes no replica except as a repair.
+ * @param spare a lane that its node does not need now. Balancing gives it nothing.
  */
 public record Load(
     double led,
@@ -30,11 +31,12 @@ public record Load(
     @Nullable SlowResource slow,
     long recordBytes,
     long recordCapacity,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean standsIn) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean standsIn,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean spare) {
   /** What a range weighs before any request, so that an idle cluster balances by count. */
   public static final double IDLE_WEIGHT = 5;
 
-  public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, false, 1, false, null, 0, 0, false);
+  public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, false, 1, false, null, 0, 0, false, false);
 
   /** A node of release 0.3 tells neither its price nor its work. */
   public Load {
@@ -91,6 +93,7 @@ public record Load(
         slow,
         recordBytes,
         recordCapacity,
-        standsIn);
+        standsIn,
+        spare);
   }
 }

@@ -18,6 +18,7 @@ public final class Placement {
   private final Repairer repairer;
   private final Regrouper regrouper;
 
+  private final LanePacker packer;
   private final LanePairer pairer;
   private final Balancer balancer;
   private final SplitPolicy splitPolicy;
@@ -32,6 +33,7 @@ public final class Placement {
       PlacementSettings settings,
       Repairer repairer,
       Regrouper regrouper,
+      LanePacker packer,
       LanePairer pairer,
       Balancer balancer,
       SplitPolicy splitPolicy,
@@ -45,6 +47,7 @@ public final class Placement {
     this.repairer = repairer;
     this.regrouper = regrouper;
 
+    this.packer = packer;
     this.pairer = pairer;
     this.balancer = balancer;
     this.splitPolicy = splitPolicy;
@@ -67,6 +70,7 @@ public final class Placement {
     site.meter().setDraining(departure == Departure.DRAINING);
     site.host().room().setDraining(departure == Departure.DRAINING);
     handover.stepAsideIfOutOfReach();
+    packer.judge();
 
     long now = site.nowMillis();
     if (leaving
@@ -85,13 +89,14 @@ public final class Placement {
       splitPolicy.tick();
       regrouper.tick();
     }
-    if (!stopping && !leaving && !restoring) {
+    // A restore has placed the ranges by keys that are still to come.
+    boolean balancing = settings.balance() && !leaving && !stopping && !restoring;
+    boolean packing = balancing && packer.pack();
+    if (!stopping && !leaving && !restoring && !packing) {
       pairer.tick();
     }
     merger.tick(!stopping && !leaving && !restoring);
-    // A restore has placed the ranges by keys that are still to come.
-    boolean balancing = settings.balance() && !leaving && !stopping && !restoring;
 
-    return balancer.tick(balancing) || wanting;
+    return balancer.tick(balancing && !packing) || wanting;
   }
 }

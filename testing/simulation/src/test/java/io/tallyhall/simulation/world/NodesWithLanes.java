@@ -39,6 +39,9 @@ abstract class NodesWithLanes {
   /** Unless empty, each founder has its own number. */
   List<Integer> lanesOfFounders = List.of();
 
+  /** With 0 they use all their lanes, whatever the load. */
+  double callsPerLane;
+
   StorageSettings storage = StorageSettings.TINY;
 
   void start(int nodes) {
@@ -52,7 +55,7 @@ abstract class NodesWithLanes {
                 new Tuning(
                     storage,
                     ReplicationSettings.TINY,
-                    Tuning.DEFAULTS.placement(),
+                    Tuning.DEFAULTS.placement().withCallsPerLane(callsPerLane),
                     UnaryOperator.identity(),
                     listener));
     cluster.useLanes(() -> lanes);
