@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A primary and two quorum standbys; one function call and one commit decide a batch. */
-final class Postgres extends Servers {
+final class Postgres extends Peer {
   private static final boolean AS_ROOT = System.getProperty("user.name").equals("root");
   private static final int SEGMENT_BYTES = 16 << 20;
   private static final int SPARE_SEGMENTS = 64;
@@ -57,7 +57,7 @@ final class Postgres extends Servers {
               "postgres", "-D", "" + node, "-p", "" + (port + node), "-c", "cluster_name=n" + node),
           "ready to accept");
     }
-    try (Connection primary = connect(0);
+    try (JdbcConnection primary = connect(0);
         Statement statement = primary.jdbc.createStatement()) {
       await(
           "both standbys",
@@ -87,8 +87,8 @@ final class Postgres extends Servers {
   }
 
   @Override
-  Connection connect(int node) throws SQLException {
-    return new Connection(
+  JdbcConnection connect(int node) throws SQLException {
+    return new JdbcConnection(
         DriverManager.getConnection(
             "jdbc:postgresql://127.0.0.1:"
                 + (port + node)
@@ -116,9 +116,32 @@ final class Postgres extends Servers {
         .toList();
   }
 
-  record Connection(java.sql.Connection jdbc) implements Session {
+  final class JdbcConnection extends Connection {
+    private final java.sql.Connection jdbc;
+    private boolean commitsDurably = true;
+
+    JdbcConnection(java.sql.Connection jdbc) {
+      this.jdbc = jdbc;
+    }
+
+    /** Its commit follows all earlier ones in the log. */
     @Override
-    public boolean charge(List<TrafficKind.Charge> batch) throws SQLException {
+    void awaitDurable() throws SQLException {
+      execute("select pg_logical_emit_message(true, '', '')");
+    }
+
+    private void execute(String sql) throws SQLException {
+      try (PreparedStatement statement = jdbc.prepareStatement(sql)) {
+        statement.execute();
+      }
+    }
+
+    @Override
+    boolean decide(List<TrafficKind.Charge> batch, boolean durably) throws SQLException {
+      if (durably != commitsDurably) {
+        execute("set synchronous_commit = " + durably);
+        commitsDurably = durably;
+      }
       try (PreparedStatement call = jdbc.prepareStatement("select * from charge_batch(?, ?, ?)")) {
         call.setObject(1, batch.stream().map(TrafficKind.Charge::key).toArray(UUID[]::new));
         call.setObject(2, batch.stream().mapToInt(TrafficKind.Charge::limit).toArray());

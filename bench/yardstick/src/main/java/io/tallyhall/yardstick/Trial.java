@@ -20,7 +20,7 @@ record Trial(
     double cpuUsPerDecision) {
   static final double HELD_P99_MS = 10;
 
-  /** What each connection has under way in a closed loop. */
+  /** The most calls that a connection sends at once. */
   static final int LARGEST_BATCH = 2_048;
 
   boolean held() {
@@ -31,7 +31,7 @@ record Trial(
   public String toString() {
     return String.format(
         Locale.ROOT,
-        "%-9s %-5s %11s %14s %,10d/s  p50 %6s  p99 %7s ms %7.1f us",
+        "%-18s %-5s %11s %14s %,10d/s  p50 %6s  p99 %7s ms %7.1f us",
         system,
         load,
         offeredPerS == 0 ? "closed loop" : Report.count(offeredPerS) + "/s",

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
@@ -16,7 +17,7 @@ import redis.clients.jedis.Response;
 /**
  * A primary and two replicas with {@code appendfsync always}; one function call decides a batch.
  */
-final class Valkey extends Servers {
+final class Valkey extends Peer {
   private static final int TIMEOUT_MS = 60_000;
 
   Valkey(int port) throws IOException {
@@ -64,8 +65,8 @@ final class Valkey extends Servers {
   }
 
   @Override
-  Session connect(int node) {
-    return new Connection(open(node));
+  Connection connect(int node) {
+    return new JedisConnection(open(node));
   }
 
   @Override
@@ -82,9 +83,15 @@ final class Valkey extends Servers {
     return new Jedis("127.0.0.1", port + node, TIMEOUT_MS);
   }
 
-  private record Connection(Jedis jedis) implements Session {
+  private final class JedisConnection extends Connection {
+    private final Jedis jedis;
+
+    JedisConnection(Jedis jedis) {
+      this.jedis = jedis;
+    }
+
     @Override
-    public boolean charge(List<TrafficKind.Charge> batch) {
+    boolean decide(List<TrafficKind.Charge> batch, boolean durably) {
       List<byte[]> keys = new ArrayList<>();
       List<byte[]> arguments = new ArrayList<>();
       for (TrafficKind.Charge charge : batch) {
@@ -96,19 +103,34 @@ final class Valkey extends Servers {
         arguments.add(bytes("" + charge.limit()));
       }
       batch.forEach(charge -> arguments.add(bytes("" + charge.amount())));
-      Response<Object> decisions;
+      byte[] function = bytes("charge_batch");
+      Object decisions =
+          durably
+              ? durably(pipeline -> pipeline.fcall(function, keys, arguments))
+              : jedis.fcall(function, keys, arguments);
+      return ((List<?>) decisions).stream().filter(it -> (Long) it > 0).count() == batch.size();
+    }
+
+    /** WAITAOF covers the log up to this connection's last write. */
+    @Override
+    void awaitDurable() {
+      durably(pipeline -> pipeline.incr("barrier"));
+    }
+
+    private <T> T durably(Function<Pipeline, Response<T>> write) {
+      Response<T> response;
       try (Pipeline pipeline = jedis.pipelined()) {
-        decisions = pipeline.fcall(bytes("charge_batch"), keys, arguments);
+        response = write.apply(pipeline);
         // A replica answers WAITAOF's probe before it syncs, so WAITAOF alone waits for the next
         // probe, up to a second away. After WAIT, its own probe is that next one.
         pipeline.waitReplicas(1, 0);
       }
       // Pipelined behind WAIT, this is sometimes left unread in the server's buffer.
       Map.Entry<Long, Long> synced = jedis.waitAOF(1, 1, 0);
-      return synced.getKey() == 1
-          && synced.getValue() >= 1
-          && ((List<?>) decisions.get()).stream().filter(it -> (Long) it > 0).count()
-              == batch.size();
+      if (synced.getKey() != 1 || synced.getValue() < 1) {
+        throw new IllegalStateException("a write was not synced on a majority");
+      }
+      return response.get();
     }
 
     @Override

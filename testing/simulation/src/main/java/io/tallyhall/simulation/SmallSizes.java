@@ -55,7 +55,10 @@ final class SmallSizes implements SimulatedCluster.Tuner {
     expiringAtOnce = random.pickInt(1, 4, Tuning.DEFAULTS.expiringAtOnce());
     int mergeAfterMs = random.pickInt(0, 100, 400, 2_000);
     // From no draw of its own, so that recorded seeds keep their faults.
-    placement = withoutMerges.mergingAfter(mergeAfterMs).withCallsPerLane(mergeAfterMs % 400 == 0 ? mergeAfterMs / 2.0 : 0);
+    placement =
+        withoutMerges
+            .mergingAfter(mergeAfterMs)
+            .withCallsPerLane(mergeAfterMs % 400 == 0 ? mergeAfterMs / 2.0 : 0);
   }
 
   @Override

@@ -36,7 +36,8 @@ public record Load(
   /** What a range weighs before any request, so that an idle cluster balances by count. */
   public static final double IDLE_WEIGHT = 5;
 
-  public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, false, 1, false, null, 0, 0, false, false);
+  public static final Load NONE =
+      new Load(0, 0, 0, 0, 0, 0, false, 1, false, null, 0, 0, false, false);
 
   /** A node of release 0.3 tells neither its price nor its work. */
   public Load {

@@ -127,7 +127,8 @@ public final class PeerLoads {
   public Mean mean(Load own) {
     double led = own.led();
     double cost = own.cost();
-    Collection<MemberLoad> nearby = all().values().stream().filter(each -> !each.load().spare()).toList();
+    Collection<MemberLoad> nearby =
+        all().values().stream().filter(each -> !each.load().spare()).toList();
     for (MemberLoad each : nearby) {
       led += each.load().led();
       cost += each.load().cost();

@@ -33,11 +33,23 @@ public record PlacementSettings(
 
   public PlacementSettings mergingAfter(long millis) {
     return new PlacementSettings(
-        rangesPerFounder, minSplitRate, maxRangeBytes, deadAfterMillis, balance, millis, callsPerLane);
+        rangesPerFounder,
+        minSplitRate,
+        maxRangeBytes,
+        deadAfterMillis,
+        balance,
+        millis,
+        callsPerLane);
   }
 
   public PlacementSettings withCallsPerLane(double calls) {
     return new PlacementSettings(
-        rangesPerFounder, minSplitRate, maxRangeBytes, deadAfterMillis, balance, mergeAfterMillis, calls);
+        rangesPerFounder,
+        minSplitRate,
+        maxRangeBytes,
+        deadAfterMillis,
+        balance,
+        mergeAfterMillis,
+        calls);
   }
 }
