@@ -81,6 +81,10 @@ A split workspace missed a threshold if its limit rose before the next census, a
 Judging the first census after the raise by the old limit would cost nothing. But with a range away that census may come an hour later, and would send false alerts. So the census comes first, and the raise gets `busy` without it.
 A waiting change goes on even if the census fails, since its workspace decides nothing until then. It takes none after a period's end, which first gave three periods a `final` by the old list.
 
+Those two cases still lost a threshold. Waiting for the absent range would have stopped the whole workspace, and home's own partial sum lacks just the range that matters.
+So each holder notes its work in the step in which it adopts a raise (`UncountedRaises`). The note is a counter like any other, so splits, merges and censuses carry it with no code of their own.
+Home keeps the old limit and list in the watch, and judges the notes' sum by them before it looks at anything newer. Work only grows, so a stale note can never send a false alert, and the ids come out as an unsplit workspace's.
+
 ## The webhook's connections
 
 Both of the JDK's HTTP clients try only a name's first address. Apache's tries each in turn, so the webhook and the command line now use it.

@@ -29,7 +29,20 @@ A purge takes at least 25 hours in which the workspace has no limit, and a PUT c
 A voided key, a binding and a refused change need no limit, and so can be made at the very end of a purge. A finish-only answer must stay true, and a late copy of the deletion must not delete the next life.
 So these end only once they are also older than the retention. The purge outlasts that for all that came before the deletion.
 
-From format 8, an account that is forgotten drops its remembered changes. One that had already come back under format 7 keeps them, since nothing tells their life.
+From format 8, an account that is forgotten drops its remembered changes. 
+## Changes that format 7 kept across a purge
+
+A remembered change has no time, and we first thought that nothing could tell its life. But the list is in order, versions only rise within a life, and a forgotten limit keeps its last version and size.
+So `PastLives` finds two bounds, once, at the account's first command under format 8. A restore does the same for its images.
+
+| Change | Proof | A late copy |
+|---|---|---|
+| Earlier | This life has not reached its version, had another size at it, or answered a lower version later. The same then holds for all before it. | Counts as new. |
+| Present | No forgotten limit ever had its version, or it follows such a change, or it was made under format 8. | Replays. |
+| Any other | Both lives can have made it. | Gets `conflict`, and changes nothing. |
+
+The last kind cannot be decided. Take a first life that puts 100 and then 1,000 under key K, and a second that puts 100, 1,000 and 500 without keys. Swap the lives in which K is used, and 0.7.0 stores the same bytes, but the copy must be made in one case and replayed in the other.
+The purge's own remembered answer would narrow this. It was left out, since a deletion without a change id leaves none, and one that was called off looks the same. Within the retention the change's record answers first, so only copies that are over a day late can be refused.
 
 ## A change's whole request
 

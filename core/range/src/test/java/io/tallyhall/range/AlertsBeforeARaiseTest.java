@@ -17,10 +17,10 @@ import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A split workspace sends the alerts of an unsplit one, however soon its limit rises. */
 class AlertsBeforeARaiseTest {
@@ -49,7 +49,6 @@ class AlertsBeforeARaiseTest {
   }
 
   @Test
-  @ExpectedToFail("The workspace decides nothing until the change is made, so it goes on uncounted")
   void soIsOneBeforeAWaitingChangeWhileARangeIsAway() {
     List<Alert> received = new ArrayList<>();
     Rig rig = rigBefore(Raise.WAITING_PLAN, 4, received);
@@ -60,6 +59,51 @@ class AlertsBeforeARaiseTest {
     rig.pass(9_500);
 
     assertThat(received).extracting(Alert::percent).containsExactly(80);
+    assertThat(received.getFirst().usage().limit()).isEqualTo(1_000);
+    assertThat(received.getFirst().usage().used()).isEqualTo(900);
+    rig.charge(rig.keyIn(2), 900);
+    rig.pass(9_500);
+    assertThat(received)
+        .extracting(Alert::id)
+        .containsExactlyElementsOf(
+            alertsOf(Raise.WAITING_PLAN, 1).stream().map(Alert::id).toList());
+    rig.assertSound();
+  }
+
+  @Test
+  void workAfterThatChangeIsNotJudgedByTheOldLimit() {
+    List<Alert> received = new ArrayList<>();
+    Rig rig = rigBefore(Raise.WAITING_PLAN, 4, received);
+    rig.charge(rig.keyIn(1), 700);
+    rig.ranges.get(1).frozen = true;
+    rig.passWithoutRest(20_000);
+    assertThat(rig.charge(rig.keyIn(0), 200).status()).isEqualTo(Status.ALLOWED);
+    rig.ranges.get(1).frozen = false;
+    var late = Request.Decide.charge(SHOP, rig.keyIn(1), Amounts.of("tokens", 200));
+    assertThat(PlansTest.decided(rig, late).status()).isEqualTo(Status.ALLOWED);
+    rig.pass(9_500);
+
+    assertThat(received).isEmpty();
+    rig.assertSound();
+  }
+
+  @Test
+  void soIsOneBeforeAChangeThatIsMadeAfterItsPeriodHasEnded() {
+    List<List<Alert>> told = new ArrayList<>();
+    for (int ways : new int[] {1, 4}) {
+      List<Alert> received = new ArrayList<>();
+      Rig rig = rigBefore(Raise.WAITING_PLAN, ways, received);
+      rig.charge(rig.keyIn(ways - 1), 900);
+      rig.skipTo(rig.millis() + TimeUnit.DAYS.toMillis(31));
+      rig.pass(19_000);
+      rig.assertSound();
+      told.add(received);
+    }
+
+    assertThat(told.getFirst()).extracting(Alert::percent).containsExactly(80, 0);
+    assertThat(told.getLast())
+        .extracting(Alert::id)
+        .containsExactlyElementsOf(told.getFirst().stream().map(Alert::id).toList());
   }
 
   private static Rig rigBefore(Raise raise, int ways, List<Alert> received) {

@@ -4,6 +4,7 @@ import static io.tallyhall.range.PlansTest.decided;
 import static io.tallyhall.range.Rig.SHOP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
@@ -11,7 +12,8 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A split workspace's account outlasts a purge, and in format 7 so do its remembered changes. */
 class ReturnBeforeFormat8Test {
@@ -21,10 +23,7 @@ class ReturnBeforeFormat8Test {
   void upgradeAPlanAndBePurged() {
     decided(rig, raise("upgrade"));
     decided(rig, WorkspaceChange.delete(SHOP, true, 0));
-    for (int hours = 0; hours < 52; hours++) {
-      rig.skipTo(rig.millis() + 3_600_000);
-      rig.pass(400);
-    }
+    passTwoDays();
     assertThat(decided(rig, new Request.ReadUsage(SHOP, null, true)).status())
         .isEqualTo(Status.NOT_FOUND);
   }
@@ -38,7 +37,6 @@ class ReturnBeforeFormat8Test {
   }
 
   @Test
-  @ExpectedToFail("A remembered change has no time, so nothing tells the two lives' changes apart")
   void andIfItHadReturnedBefore() {
     rig.put("tokens", 100);
     rig.clusterFormat = 8;
@@ -47,11 +45,49 @@ class ReturnBeforeFormat8Test {
   }
 
   @Test
+  void aChangeThatEitherLifeMayHaveMadeIsRefused() {
+    rig.put("tokens", 100);
+    rig.put("tokens", 1_000);
+    rig.put("tokens", 500);
+    rig.clusterFormat = 8;
+
+    assertThat(decided(rig, raise("upgrade")).status()).isEqualTo(Status.CONFLICT);
+    assertThat(rig.usage().limit()).isEqualTo(500);
+    assertRaisedBy("another");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void aLateCopyOfTheSecondLifeStillReplays(int formatOfTheChange) {
+    rig.put("tokens", 100);
+    rig.clusterFormat = formatOfTheChange;
+    // Under format 8 its version is one that the first life had too.
+    for (int size = 101; formatOfTheChange == 7 && size < 105; size++) {
+      rig.put("tokens", size);
+    }
+    Answer first = decided(rig, raise("again"));
+    rig.put("tokens", 500);
+    rig.clusterFormat = 8;
+    passTwoDays();
+
+    assertThat(decided(rig, raise("again"))).isEqualTo(first);
+    assertThat(rig.usage().limit()).isEqualTo(500);
+    rig.assertSound();
+  }
+
+  @Test
   void anotherKeyWorksThen() {
     rig.put("tokens", 100);
     rig.clusterFormat = 8;
 
     assertRaisedBy("another");
+  }
+
+  private void passTwoDays() {
+    for (int hours = 0; hours < 52; hours++) {
+      rig.skipTo(rig.millis() + 3_600_000);
+      rig.pass(400);
+    }
   }
 
   private void assertRaisedBy(String key) {

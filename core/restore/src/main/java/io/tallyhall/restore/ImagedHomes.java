@@ -64,7 +64,7 @@ final class ImagedHomes {
 
   /** Oldest first. */
   List<PastChange> changes() {
-    return homes.isEmpty() ? List.of() : homes.getFirst().changes().all();
+    return homes.isEmpty() ? List.of() : homes.getFirst().changesOfThisLife();
   }
 
   boolean isSplit() {

@@ -48,26 +48,36 @@ public record AlertWatch(
       boolean handedOn,
       @Nullable List<Integer> listAtEnd,
       long denialRearmings,
-      Denied denied) {
-    private static final History NONE = new History(0, false, null, 0, Denied.NONE);
+      Denied denied,
+      @Nullable Uncounted uncounted) {
+    private static final History NONE = new History(0, false, null, 0, Denied.NONE, null);
 
     private static final int HANDED_ON = 1;
     private static final int DENIED_FOLLOWS = 2;
+    private static final int UNCOUNTED_FOLLOWS = 4;
 
     private void write(ByteWriter out) {
       boolean hasDenied = !denied.equals(Denied.NONE);
       out.varint(takenOver)
-          .u8((handedOn ? HANDED_ON : 0) | (hasDenied ? DENIED_FOLLOWS : 0))
+          .u8(
+              (handedOn ? HANDED_ON : 0)
+                  | (hasDenied ? DENIED_FOLLOWS : 0)
+                  | (uncounted == null ? 0 : UNCOUNTED_FOLLOWS))
           .optional(listAtEnd, (list, to) -> to.list(list, (percent, it) -> it.varint(percent)))
           .varint(denialRearmings);
       if (hasDenied) {
         denied.seen.write(out.varint(denied.toldStage));
       }
+      if (uncounted != null) {
+        out.varint(uncounted.version)
+            .varint(uncounted.cap)
+            .list(uncounted.percentages, (percent, it) -> it.varint(percent));
+      }
     }
 
     private static History read(ByteReader in) {
       long takenOver = in.varint();
-      int flags = in.upTo(HANDED_ON | DENIED_FOLLOWS);
+      int flags = in.upTo(HANDED_ON | DENIED_FOLLOWS | UNCOUNTED_FOLLOWS);
       return new History(
           takenOver,
           (flags & HANDED_ON) != 0,
@@ -75,7 +85,13 @@ public record AlertWatch(
           in.varint(),
           (flags & DENIED_FOLLOWS) == 0
               ? Denied.NONE
-              : new Denied(in.upTo(LimitExtras.HIGHEST_PERCENT), Denials.read(in)));
+              : new Denied(in.upTo(LimitExtras.HIGHEST_PERCENT), Denials.read(in)),
+          (flags & UNCOUNTED_FOLLOWS) == 0
+              ? null
+              : new Uncounted(
+                  in.varint(),
+                  in.varint(),
+                  in.list(from -> from.upTo(LimitExtras.HIGHEST_PERCENT))));
     }
   }
 
@@ -88,6 +104,13 @@ public record AlertWatch(
   public record Denied(int toldStage, Denials seen) {
     private static final Denied NONE = new Denied(0, Denials.NONE);
   }
+
+  /**
+   * The period's limit and thresholds before a raise that no census preceded.
+   *
+   * @param version a census of this one or a later one has the work until the raise
+   */
+  public record Uncounted(long version, long cap, List<Integer> percentages) {}
 
   public static AlertWatch of(Budget budget, long lookAtMs, long cap) {
     return new AlertWatch(budget, lookAtMs, 0, cap, 0, 1, 0, History.NONE);
@@ -110,13 +133,19 @@ public record AlertWatch(
             history.handedOn,
             listAtEnd,
             history.denialRearmings,
-            history.denied));
+            history.denied,
+            history.uncounted));
   }
 
   public AlertWatch handedOn() {
     return with(
         new History(
-            history.takenOver, true, history.listAtEnd, history.denialRearmings, history.denied));
+            history.takenOver,
+            true,
+            history.listAtEnd,
+            history.denialRearmings,
+            history.denied,
+            history.uncounted));
   }
 
   /** Goes on from what was said of the same period under the limit that this one replaces. */
@@ -134,7 +163,8 @@ public record AlertWatch(
             false,
             null,
             Math.max(history.denialRearmings, old.history.denialRearmings),
-            new Denied(old.history.denied.toldStage, history.denied.seen)));
+            new Denied(old.history.denied.toldStage, history.denied.seen),
+            null));
   }
 
   public AlertWatch with(Denied denied) {
@@ -144,7 +174,19 @@ public record AlertWatch(
             history.handedOn,
             history.listAtEnd,
             history.denialRearmings,
-            denied));
+            denied,
+            history.uncounted));
+  }
+
+  public AlertWatch with(@Nullable Uncounted raise) {
+    return with(
+        new History(
+            history.takenOver,
+            history.handedOn,
+            history.listAtEnd,
+            history.denialRearmings,
+            history.denied,
+            raise));
   }
 
   private AlertWatch with(History other) {
@@ -210,7 +252,8 @@ public record AlertWatch(
             history.handedOn,
             history.listAtEnd,
             history.denialRearmings + apart,
-            history.denied));
+            history.denied,
+            history.uncounted));
   }
 
   void write(ByteWriter out) {

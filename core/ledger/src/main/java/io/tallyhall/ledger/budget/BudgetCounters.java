@@ -10,6 +10,7 @@ import io.tallyhall.api.bytes.ByteWriter;
  * the whole workspace.
  *
  * @param overage work that was reported and did not fit, whether or not it has been repaid since
+ * @param workAtRaise what was billed when the holder last learnt of a raise of a limit with alerts
  */
 public record BudgetCounters(
     long free,
@@ -18,7 +19,8 @@ public record BudgetCounters(
     long openHolds,
     long overage,
     Refunded refunded,
-    Denials denials) {
+    Denials denials,
+    long workAtRaise) {
   public static final BudgetCounters ZERO = new BudgetCounters(0, 0, 0, 0, 0);
 
   /** Up to the greatest amount of it may have been repaid, and as much may still be read. */
@@ -28,10 +30,11 @@ public record BudgetCounters(
   private static final long REFUNDS_FOLLOW = 1L << 62;
 
   private static final long DENIAL_FOLLOWS = 1L << 61;
+  private static final long RAISE_FOLLOWS = 1L << 60;
 
   public BudgetCounters(
       long free, long used, long held, long openHolds, long overage, Refunded refunded) {
-    this(free, used, held, openHolds, overage, refunded, Denials.NONE);
+    this(free, used, held, openHolds, overage, refunded, Denials.NONE, 0);
   }
 
   public BudgetCounters(long free, long used, long held, long openHolds, long overage) {
@@ -46,13 +49,14 @@ public record BudgetCounters(
         openHolds + other.openHolds,
         Math.min(overage + other.overage, MOST_OVERAGE),
         refunded.plus(other.refunded),
-        denials.plus(other.denials));
+        denials.plus(other.denials),
+        Math.min(workAtRaise + other.workAtRaise, MOST_OVERAGE));
   }
 
   BudgetCounters withOverageUpTo(long most) {
     return overage <= most
         ? this
-        : new BudgetCounters(free, used, held, openHolds, most, refunded, denials);
+        : new BudgetCounters(free, used, held, openHolds, most, refunded, denials, workAtRaise);
   }
 
   public void write(ByteWriter out) {
@@ -60,12 +64,16 @@ public record BudgetCounters(
     out.varint(
         overage
             | (refunded.amount() == 0 ? 0 : REFUNDS_FOLLOW)
-            | (denials.equals(Denials.NONE) ? 0 : DENIAL_FOLLOWS));
+            | (denials.equals(Denials.NONE) ? 0 : DENIAL_FOLLOWS)
+            | (workAtRaise == 0 ? 0 : RAISE_FOLLOWS));
     if (refunded.amount() != 0) {
       refunded.write(out);
     }
     if (!denials.equals(Denials.NONE)) {
       denials.write(out);
+    }
+    if (workAtRaise != 0) {
+      out.varint(workAtRaise);
     }
   }
 
@@ -81,9 +89,10 @@ public record BudgetCounters(
         used,
         held,
         openHolds,
-        overage & ~(REFUNDS_FOLLOW | DENIAL_FOLLOWS),
+        overage & ~(REFUNDS_FOLLOW | DENIAL_FOLLOWS | RAISE_FOLLOWS),
         refunded,
-        (overage & DENIAL_FOLLOWS) == 0 ? Denials.NONE : Denials.read(in));
+        (overage & DENIAL_FOLLOWS) == 0 ? Denials.NONE : Denials.read(in),
+        (overage & RAISE_FOLLOWS) == 0 ? 0 : in.varint());
   }
 
   static BudgetCounters readVersion1(ByteReader in) {

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,29 @@ public final class UsageRows {
         refunded,
         sliding ? SlidingLimit.asRead(account, pool.pool().window(), kind.windowMs(), nowMs) : null,
         kind.isSoft());
+  }
+
+  /** As it stood with that limit and that much work. What was held then is not known. */
+  public static LimitUsage before(
+      long cap, long work, Account home, Budget budget, BudgetCounters sum) {
+    Limit limit = home.limitSet().limit(budget.limit());
+    Period period = home.peek(budget).period();
+    return new LimitUsage(
+        limit.name(),
+        limit.spec().meter(),
+        cap,
+        Math.min(work, cap),
+        0,
+        cap,
+        period.startMs(),
+        period.endMs(),
+        false,
+        false,
+        Math.clamp(work - cap, 0, Rules.MAX_AMOUNT),
+        0,
+        sum.refunded().amount(),
+        null,
+        limit.spec().soft());
   }
 
   /** Beside a wallet's cut, a live grant still has its room. */

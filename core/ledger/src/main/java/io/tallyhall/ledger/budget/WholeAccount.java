@@ -145,7 +145,7 @@ public final class WholeAccount {
     blank.schedules = share.schedules;
     blank.lags = share.lags;
     blank.setAlerts(share.alerts());
-    blank.remember(share.changes().all());
+    blank.rememberOnly(share.changes().all());
     blank.settle(share.roomVersion());
   }
 }

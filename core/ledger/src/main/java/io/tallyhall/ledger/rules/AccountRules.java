@@ -152,6 +152,9 @@ final class AccountRules {
       case Command.Adopt adopt -> {
         Account holder = accounts.edit(account);
         rules().noteLag(holder, adopt.limitSet(), ledger.timeMs());
+        if (ledger.usesFormat8()) {
+          UncountedRaises.beforeAdopting(holder, adopt.limitSet());
+        }
         holder.adopt(adopt.limitSet());
       }
       case Command.Settle settle -> accounts.edit(account).settle(settle.limitSetVersion());
@@ -204,13 +207,11 @@ final class AccountRules {
 
   /** An account can outlast its purge. Done here, this covers the purges of earlier formats. */
   private Account withoutPurgedChanges(Account account) {
-    if (!ledger.usesFormat8()
-        || account.changes().isEmpty()
-        || !account.limitSet().settings().life().isForgotten()) {
+    if (!ledger.usesFormat8() || !account.mayRememberAPastLife()) {
       return account;
     }
     Account edited = accounts.edit(account);
-    edited.forgetChanges();
+    edited.rememberOnly(edited.changesOfThisLife());
     return edited;
   }
 

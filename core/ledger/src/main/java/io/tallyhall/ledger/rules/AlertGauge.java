@@ -15,10 +15,15 @@ final class AlertGauge {
 
   /** {@code work} is the period's {@code used + overage}. */
   static int percent(LedgerState ledger, Account home, AlertWatch watch, long work) {
+    return percentOf(watch.cap(), ledger, home, watch, work);
+  }
+
+  /** The same, of an earlier limit of that period. */
+  static int percentOf(long limit, LedgerState ledger, Account home, AlertWatch watch, long work) {
     long refunded = ledger.usesFormat8() ? refundedRoom(home, watch) : 0;
     // A census may be from before the work that a refund has just taken back.
     long standing = Math.max(0, work + watch.history().takenOver() - refunded);
-    long cap = watch.cap() - refunded;
+    long cap = limit - refunded;
     if (cap <= 0) {
       return standing == 0 ? 0 : LimitExtras.HIGHEST_PERCENT;
     }

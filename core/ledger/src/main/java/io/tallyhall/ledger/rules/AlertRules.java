@@ -111,7 +111,7 @@ public class AlertRules {
   }
 
   /** A new one, if there is none. */
-  private static AlertWatch watchOf(Account home, Budget budget) {
+  static AlertWatch watchOf(Account home, Budget budget) {
     Allotment pool = home.peek(budget);
     return Objects.requireNonNullElse(
         home.alerts().watchOf(budget.limit(), pool),
@@ -212,7 +212,14 @@ public class AlertRules {
               ? counted.get(watch.budget())
               : new Count(
                   watch.budget(), pool.counters(), ended && pool.counters().openHolds() == 0);
-      if (watch.percentagesOf(limit).isEmpty()) {
+      if (count != null) {
+        watch = tellOfRaise(watch, limit, count, home.isShared() ? version : home.roomVersion());
+      }
+      if (watch.history().uncounted() != null) {
+        // Its thresholds come first, since they decide the ids of later ones.
+        kept.add(ended ? pastItsEnd(watch, limit) : watch);
+        continue;
+      } else if (watch.percentagesOf(limit).isEmpty()) {
         watch = ended ? null : watch;
       } else if (count != null && hasItsLimit) {
         watch = look(watch, limit, count, home.isShared() ? version : home.roomVersion());
@@ -265,6 +272,26 @@ public class AlertRules {
     }
     raise(Alert.Type.FINAL, 0, 0, limit, row);
     return null;
+  }
+
+  /** See {@link UncountedRaises}. */
+  private AlertWatch tellOfRaise(AlertWatch watch, Limit limit, Count count, long version) {
+    AlertWatch.Uncounted raise = watch.history().uncounted();
+    if (raise == null || version < raise.version()) {
+      return watch;
+    }
+    long work = count.sum().workAtRaise();
+    int percent =
+        AlertGauge.percentOf(withTakenOver(watch, raise.cap()), ledger, home, watch, work);
+    int told = watch.toldPercent();
+    for (int threshold : raise.percentages()) {
+      if (told < threshold && threshold <= percent) {
+        LimitUsage row = UsageRows.before(raise.cap(), work, home, count.budget(), count.sum());
+        raise(Alert.Type.THRESHOLD, threshold, watch.rearmings(), limit, row);
+        told = threshold;
+      }
+    }
+    return watch.withToldPercent(told).with((AlertWatch.Uncounted) null);
   }
 
   private AlertWatch tellDenial(

@@ -82,6 +82,9 @@ public class LimitEditor {
   /** Returns the limit as it is to be put. */
   protected Limit prepare(Limit limit, Period current) {
     AlertRules.keepListsOfEndedPeriods(account, limit, ledger.timeMs());
+    if (ledger.usesFormat8()) {
+      UncountedRaises.beforePutting(account, limit, ledger.timeMs());
+    }
     return limit;
   }
 
