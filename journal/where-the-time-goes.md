@@ -1,0 +1,47 @@
+# Where the time goes at full size
+
+## The question
+
+One machine cannot say what the main job waits for among 200 servers, since its packets are cheap and nobody takes its cores.
+Where does a request's time go in `brief.json`, how far is that from what the bare machines give, and why are the last ones last?
+
+## The method
+
+`brief.json` ran on 200 servers of four cores in three zones, with 112 generators of six cores, TLS and default settings. That is its full size.
+The machines were virtual, and their traffic passed through tunnels that used their own cores. Their processors can differ by a factor of two.
+
+Each second, every machine recorded its kernel's CPU times, and each thread's time running and waiting for a core. Every server also recorded its own metrics.
+A small program timed bare round trips and syncs on the same machines during the run. The timed seconds are 35 to 89, and the split begins at 50.
+
+**The limit** for a call is a round trip to its leader, one from there to a follower, and one sync. For the median we add the bare medians of those three.
+For the slowest 1% we add their worst of each second, on the median machine, which is the *bare tail*. Both are taken under the run's own load, so they flatter it: an idle round trip takes 3 ms.
+
+## Before the work on the tail
+
+This is one run of f12993c2, on a good day. Five servers and no generator lost over a core to their hosts. The audit of 140,868,225 keys was complete and clean, and nothing was undecided.
+
+| | Measured | The limit | Why the last were last |
+|---|---|---|---|
+| **The hot workspace's worst second, p99** | **2,507 ms** | 35 ms | They waited for one full server, [and then for one another](#the-split). |
+| A hot call: typical; slowest 1% in a usual second | 32; 73 ms | 12; 35 ms | Calls are gathered for up to 16 ms, and threads wait for a core. |
+| Another workspace's call: the same | 23; 59 ms, and 75 in the worst second | 12; 35 ms | The same, on servers that were robbed or slow. |
+| The start: half, 90% and all of the servers ready | 20.9; 21.4; 21.7 s | About 5 s without the rehearsal of 16 s | There is no tail. |
+| The split: 32 ranges exist | 5.6 s | One entry, about 12 ms | The leader cuts one slice at a time. |
+| The split: half, 90% and all of the generators back under twice their usual p99 | 11; 12; 12 s | One handover, about 15 ms | All waited for the same server. |
+| A server's 400% of a core: computing | 60% in the node's own code | 2% at 2.5 µs a decision | |
+| ...sending | 29% in the node's system calls, and 153% in the kernel, the tunnels and the probes | Not counted | The machine sent and got 98,000 segments a second, the tunnels' included, for 12,000 calls. |
+| ...waiting for the disk; stolen; idle | 11%; 11%; 134% | | Half of the servers lost under 3%, a tenth over 33%, and the worst 130%. |
+| An attempt inside its node, on average | 14.6 ms, of which the sync is 1.1 | 6.7 ms | The I/O threads ran for 36% and waited for a core for 40%. The decision thread ran for 34% and waited for 22%. |
+
+So the machines were mostly **sending, and waiting for a core**, though a third of their time was idle. A packet and its wake-up cost far more than a decision.
+TCP resent about one segment a second on each machine, so lost packets were no cause.
+
+### The split
+
+The hot leader took 129,000 attempts a second before the split, and each spent 17 ms there. For five seconds after it, the leader kept 98,000 to 143,000.
+Its decision thread went from 39% running and 21% waiting to 62% and 27%, and its host then took a third of a core. Its two followers had 30,000 each only in the seventh second, and were then as slow as it was.
+
+No node took more than 70 ms for a mean attempt. **The other 2.4 s passed outside the nodes,** in refusals, back-off and resends. The hot workspace's callers counted 1,781,174 `busy` answers in the whole run, and 355,375 calls needed 5.7 more attempts each.
+The same loop ran in the untimed warm-up. From its fourth second to its eighth, at only 18,000 to 30,000 calls a second, the median was 1.3 to 3.4 s.
+
+That gives the order of work: end the loop of refusals, give the hot leader fewer frames, and make a split shed work at once.
