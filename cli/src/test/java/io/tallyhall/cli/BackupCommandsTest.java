@@ -50,11 +50,7 @@ class BackupCommandsTest {
     try (ProcessCluster old = start("old", 3);
         ExecutorService threads = Executors.newCachedThreadPool()) {
       caller(old, "old", adminToken("old")).putLimit("hot", "tokens", LIMIT);
-      appToken =
-          run(old, "old", "tokens create app --scopes decide,admin --json")
-              .json()
-              .path("token")
-              .asText();
+      appToken = newToken(old, "old");
       Http http = caller(old, "old", adminToken("old"));
       AtomicBoolean loading = new AtomicBoolean(true);
       List<Future<?>> work = new ArrayList<>();
@@ -243,6 +239,19 @@ class BackupCommandsTest {
         "%s --ca %s --token-file %s"
             .formatted(
                 line, secrets(name).resolve("ca.pem"), secrets(name).resolve("admin.token")));
+  }
+
+  /** The command does not resend a call that is in doubt, so each try takes another name. */
+  private String newToken(ProcessCluster cluster, String name) throws InterruptedException {
+    List<CommandResult> tries = new ArrayList<>();
+    ProcessCluster.await(
+        "a token is made",
+        () -> {
+          tries.add(
+              run(cluster, name, "tokens create app" + tries.size() + " --scopes decide,admin"));
+          return tries.getLast().code() == 0;
+        });
+    return tries.getLast().out().strip();
   }
 
   private String adminToken(String name) throws IOException {
