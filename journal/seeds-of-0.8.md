@@ -96,4 +96,5 @@ The slice's first open claim was number 21, and the first verdict that home stil
 The first guess was the rule that drops an open hold from before a split, but that slice had not split since. `StoppedSliceBackupTest` shows the loss without a seed. The same backup restores the key if it is not salvaged over, and so does the salvage if the slice did not stop.
 In that test the charge's usage is lost with its key, so the two agree, as for a call that came after the backup.
 
-A fix must keep the earlier image of home beside the later one, or put the verdicts into the slice's image when the backup is taken. Both change what a backup stores, and neither is built yet. The audit is as strict as it was.
+A salvage now keeps the earlier image of home beside each slice that is not current, and a restore copies its verdicts before those of the later image. That is safe because a holder's name and a claim's number are never used twice.
+Putting the verdicts into the slice's image at the backup would also work, but a backup would then have to run the ledger, and would not help a survivor that is just as far behind.

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,8 @@ record BackupManifest(
    *     format 1
    * @param cutLog its replica may have kept keys of entries that its log, and so its image, lost
    * @param later null unless a workspace begins in it and goes on beyond it, and before format 3
+   * @param earlierHome for a slice that may be older than its home's part: home's image in the
+   *     backup before, with verdicts that home has forgotten since. Otherwise null.
    */
   record Part(
       Bounds bounds,
@@ -83,9 +86,15 @@ record BackupManifest(
       @Nullable Image image,
       @Nullable LogEntry reached,
       boolean cutLog,
-      @Nullable LaterImage later) {
+      @Nullable LaterImage later,
+      @Nullable Image earlierHome) {
     Part with(LaterImage again) {
-      return new Part(bounds, source, timeMs, nextSinceMs, image, reached, cutLog, again);
+      return new Part(
+          bounds, source, timeMs, nextSinceMs, image, reached, cutLog, again, earlierHome);
+    }
+
+    Part withEarlierHome(Image home) {
+      return new Part(bounds, source, timeMs, nextSinceMs, image, reached, cutLog, later, home);
     }
 
     long newestMs() {
@@ -93,19 +102,28 @@ record BackupManifest(
     }
 
     Stream<Image> images() {
-      return Stream.concat(
-          Stream.ofNullable(image), Stream.ofNullable(later).map(LaterImage::image));
+      return Stream.of(image, later == null ? null : later.image(), earlierHome)
+          .filter(Objects::nonNull);
     }
 
     /** It must overlap those bounds. */
     Part within(Bounds share) {
       return new Part(
-          bounds.intersect(share), source, timeMs, nextSinceMs, image, reached, cutLog, later);
+          bounds.intersect(share),
+          source,
+          timeMs,
+          nextSinceMs,
+          image,
+          reached,
+          cutLog,
+          later,
+          earlierHome);
     }
 
     /** The same state, for some of its positions in a salvage. */
     Part asEarlierBackupOf(Bounds some) {
-      return new Part(some, Source.EARLIER_BACKUP, timeMs, nextSinceMs, image, null, false, later);
+      return new Part(
+          some, Source.EARLIER_BACKUP, timeMs, nextSinceMs, image, null, false, later, earlierHome);
     }
 
     /** Times cannot tell, since a deposed leader goes on stamping entries that never commit. */

@@ -124,6 +124,10 @@ final class BackupReader {
       } else if (part.source() == BackupManifest.Source.WHOLE) {
         merger.noteCurrent(part.bounds());
       }
+      BackupManifest.Image home = part.earlierHome();
+      if (home != null) {
+        merger.noteEarlierHome(home.bounds(), read(home.file()), part.bounds());
+      }
       items.run(
           image == null
               ? merger.addLost(part.bounds())

@@ -135,6 +135,19 @@ final class EarlierBackup {
         : entry.getValue();
   }
 
+  /**
+   * For a part that is not current. If it is a slice, it may have answered calls from verdicts that
+   * only this backup's image of its home still has.
+   */
+  Part withItsHome(Part slice) {
+    Position first = slice.bounds().first();
+    Part home = first.equals(first.firstOfWorkspace()) ? null : partAt(first.firstOfWorkspace());
+    Image image = home == null ? null : home.image();
+    return image == null || slice.image() == null || slice.earlierHome() != null
+        ? slice
+        : slice.withEarlierHome(image);
+  }
+
   /** The beginning of those bounds, as far as one part reaches, or the range that has merged it. */
   Bounds withinOnePart(Bounds bounds, BackupReply.@Nullable ReplicaInfo survivor) {
     Map.Entry<Position, Part> entry = parts.floorEntry(bounds.first());

@@ -268,7 +268,7 @@ final class StretchCopier {
         .accept(
             "warning: the folder has a later copy of range %d, as of %s, and keeps that"
                 .formatted(range, Instant.ofEpochMilli(old.timeMs())));
-    return old;
+    return earlier.withItsHome(old);
   }
 
   /** Its slot must be given back. */
@@ -338,7 +338,7 @@ final class StretchCopier {
     if (part.source() == Source.EARLIER_BACKUP) {
       records.addAll(earlier.damaged(all));
     }
-    return part;
+    return earlier.withItsHome(part);
   }
 
   /** A survivor may have missed a split, so it is used only up to the next range that is known. */
@@ -374,7 +374,7 @@ final class StretchCopier {
       throw failure;
     }
     return old == null
-        ? new Part(wanted, Source.LOST, 0, 0, null, null, false, null)
+        ? new Part(wanted, Source.LOST, 0, 0, null, null, false, null, null)
         : old.asEarlierBackupOf(wanted);
   }
 
@@ -425,6 +425,7 @@ final class StretchCopier {
         copy.image(),
         reached,
         cutLog,
+        null,
         null);
   }
 }

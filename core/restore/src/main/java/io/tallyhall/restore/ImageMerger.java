@@ -70,6 +70,7 @@ public final class ImageMerger {
   private final Set<String> begunAgain = new HashSet<>();
 
   private final Map<String, StoredVerdicts> verdicts = new HashMap<>();
+  private final Map<String, StoredVerdicts> earlierVerdicts = new HashMap<>();
   private final Map<String, AbsorbedHolders> absorbed = new HashMap<>();
   private final List<RestoreItem.OfRecord> copied = new ArrayList<>();
   private final List<Behind> behind = new ArrayList<>();
@@ -158,7 +159,7 @@ public final class ImageMerger {
    * in which those positions end. Only that workspace's limits and grants are taken.
    */
   public void addLaterLimits(Bounds bounds, List<byte[]> pieces, Bounds used) {
-    Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
+    Ledger image = withoutRecords(bounds, pieces);
     if (!used.last().equals(used.last().lastOfWorkspace())) {
       for (Account account : image.state().accounts().sharingHash(used.last())) {
         if (account.isHome() && used.contains(account.first())) {
@@ -171,7 +172,7 @@ public final class ImageMerger {
 
   /** Before any other image: that of the range which has the plans, unless it is lost. */
   public void addPlans(Bounds bounds, List<byte[]> pieces) {
-    Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
+    Ledger image = withoutRecords(bounds, pieces);
     evidence.note(image.state());
     plans =
         new PlanHistory(
@@ -181,6 +182,16 @@ public final class ImageMerger {
   /** Before the image of those positions is added: it may lack the usage of keys since then. */
   public void noteCutLog(Bounds bounds, long sinceMs) {
     behind.add(new Behind(bounds, sinceMs, false));
+  }
+
+  /** Likewise: an older image of the home of the slice there. Only its verdicts are taken. */
+  public void noteEarlierHome(Bounds bounds, List<byte[]> pieces, Bounds slice) {
+    Ledger image = withoutRecords(bounds, pieces);
+    for (Account account : image.state().accounts().sharingHash(slice.first())) {
+      if (account.isHome()) {
+        earlierVerdicts.put(account.name(), new StoredVerdicts(image.state(), account));
+      }
+    }
   }
 
   /** Likewise: it comes from a range with a majority, so if it is empty, so was that. */
@@ -214,6 +225,10 @@ public final class ImageMerger {
 
   public MergeReport report() {
     return report;
+  }
+
+  private static Ledger withoutRecords(Bounds bounds, List<byte[]> pieces) {
+    return LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
   }
 
   /**
@@ -268,6 +283,10 @@ public final class ImageMerger {
         contain(
             account.name(),
             () -> {
+              StoredVerdicts earlier = earlierVerdicts.remove(account.name());
+              if (earlier != null) {
+                earlier.copyInto(image, account);
+              }
               homes.copyInto(image, account);
               copied.forEach(workspace(account.name())::add);
             });

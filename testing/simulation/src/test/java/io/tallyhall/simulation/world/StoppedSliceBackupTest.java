@@ -20,7 +20,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A slice of a split workspace answers a charge from its home's verdict, and stops on a bug before
@@ -31,6 +30,7 @@ class StoppedSliceBackupTest extends ShopOnThreeNodes {
   private static final int COMMANDS_BEFORE_THE_COPY = 2;
 
   private final MemoryDisk folder = new MemoryDisk(new SplittableRandom(1));
+  private final SplittableRandom runIds = new SplittableRandom(1);
   private List<Machine> ofTheSlice;
   private List<String> keys;
 
@@ -73,19 +73,10 @@ class StoppedSliceBackupTest extends ShopOnThreeNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the salvage replaces the image of home, which alone had the verdict",
-      withExceptions = LostCharge.class)
   void soDoesASalvageThatFallsBackOnItForTheSlice() {
     ofTheSlice.forEach(Machine::retire);
     backUp(true);
     restoreAndFindTheCharge();
-  }
-
-  private static final class LostCharge extends AssertionError {
-    LostCharge(AssertionError cause) {
-      super(cause);
-    }
   }
 
   private ReplicaView slice() {
@@ -116,18 +107,14 @@ class StoppedSliceBackupTest extends ShopOnThreeNodes {
 
   private void backUp(boolean salvage) {
     var options = new Backup.Options(8_000_000, salvage, 0);
-    run(nodes -> Backup.take(nodes, folder, options, new SplittableRandom(1), _ -> {}));
+    run(nodes -> Backup.take(nodes, folder, options, runIds, _ -> {}));
   }
 
   private void restoreAndFindTheCharge() {
     around = (_, ranges) -> ranges;
     found(3, world.epochMillis());
     run(nodes -> Restore.run(nodes, folder, _ -> {}));
-    try {
-      expect(Request.Decide.lookup(SHOP, keys.getFirst()), Status.FOUND);
-    } catch (AssertionError e) {
-      throw new LostCharge(e);
-    }
+    expect(Request.Decide.lookup(SHOP, keys.getFirst()), Status.FOUND);
   }
 
   private void run(SimulatedAccess.Command<?> command) {
