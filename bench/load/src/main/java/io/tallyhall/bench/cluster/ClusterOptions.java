@@ -50,6 +50,24 @@ public final class ClusterOptions {
       description = "Start the cluster through this, such as 'taskset -c 0-7'.")
   public List<String> launcher = new ArrayList<>();
 
+  @Option(
+      names = "--node-build",
+      paramLabel = "DIR",
+      description = "Start the nodes from this unpacked release, such as an earlier one.")
+  public @Nullable Path nodeBuild;
+
+  @Option(
+      names = "--packet-micros",
+      paramLabel = "N",
+      description = "Charge the nodes this much CPU for each packet; a small server pays 25.")
+  public int packetMicros;
+
+  @Option(
+      names = "--sync-micros",
+      paramLabel = "N",
+      description = "Make each of the nodes' syncs take this much longer.")
+  public int syncMicros;
+
   @Option(names = "--tls", description = "Start the nodes with new credentials: TLS and a token.")
   public boolean tls;
 

@@ -15,10 +15,16 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@code tallyhall dev --testing} that lives as long as the run. */
 final class SpawnedCluster implements AutoCloseable {
   final Path dir;
+
+  /** The words before each node's command. */
+  final List<String> launcher;
+
+  private final String classPath;
 
   private final Process dev;
   private final boolean temporary;
@@ -26,6 +32,7 @@ final class SpawnedCluster implements AutoCloseable {
   private int nextPort;
 
   SpawnedCluster(ClusterOptions options, int nodes) throws IOException, InterruptedException {
+    classPath = classPathOf(options.nodeBuild);
     Path given = options.dir;
     temporary = given == null;
     dir = given == null ? Files.createTempDirectory("tallyhall-bench") : given;
@@ -36,7 +43,10 @@ final class SpawnedCluster implements AutoCloseable {
             : freePorts(
                 portsPerNode * nodes + 1, ThreadLocalRandom.current().nextInt(15_000, 28_000));
     nextPort = port + portsPerNode * nodes;
-    List<String> command = new ArrayList<>(options.launcher);
+    launcher =
+        Stream.concat(options.launcher.stream(), PacketCost.launcher(options, dir).stream())
+            .toList();
+    List<String> command = new ArrayList<>(launcher);
     command.addAll(
         tallyhall(
             "dev",
@@ -98,12 +108,21 @@ final class SpawnedCluster implements AutoCloseable {
     return credentials();
   }
 
-  private static List<String> tallyhall(String... arguments) {
+  private static String classPathOf(@Nullable Path build) throws IOException {
+    if (build != null && !Files.isDirectory(build.resolve("lib"))) {
+      throw new IOException("--node-build: " + build + " has no lib folder");
+    }
+    return build == null
+        ? System.getProperty("java.class.path")
+        : build.toAbsolutePath().resolve("lib") + "/*";
+  }
+
+  private List<String> tallyhall(String... arguments) {
     return Stream.concat(
             Stream.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
-                System.getProperty("java.class.path"),
+                classPath,
                 "io.tallyhall.cli.Main"),
             Stream.of(arguments))
         .toList();

@@ -79,6 +79,7 @@ public final class TargetCluster implements AutoCloseable {
   /** Finds the given cluster, or else starts one. */
   public static TargetCluster open(ClusterOptions options, int defaultNodes)
       throws IOException, InterruptedException {
+    PacketCost.check(options);
     TargetCluster cluster = new TargetCluster(options);
     Runtime.getRuntime().addShutdownHook(cluster.stopOnExit);
     try {
@@ -281,7 +282,9 @@ public final class TargetCluster implements AutoCloseable {
               http,
               node.required("binary").asText(),
               new TargetProcess(
-                  node, Files.getLastModifiedTime(file).toInstant(), options.launcher)));
+                  node,
+                  Files.getLastModifiedTime(file).toInstant(),
+                  own == null ? options.launcher : own.launcher)));
     }
   }
 

@@ -48,6 +48,10 @@ public final class TargetProcess {
     return process != null && process.isAlive();
   }
 
+  synchronized boolean runsAs(long pid) {
+    return process != null && process.pid() == pid;
+  }
+
   /** False only once it has been killed or stopped from here. */
   public synchronized boolean shouldRun() {
     return process != null;

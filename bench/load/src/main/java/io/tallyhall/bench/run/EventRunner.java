@@ -46,6 +46,7 @@ final class EventRunner {
   private final EventLog eventLog;
   private final Shards shards;
   private final Faults faults;
+  private final Robberies robberies;
 
   EventRunner(RunPlan plan, TargetCluster cluster, Generator generator, EventLog eventLog) {
     this.plan = plan;
@@ -54,6 +55,7 @@ final class EventRunner {
     this.eventLog = eventLog;
     shards = new Shards(plan, cluster);
     faults = new Faults(cluster);
+    robberies = new Robberies(plan.workload.seed());
   }
 
   /** Servers are chosen in order, on this thread; what follows runs beside later events. */
@@ -133,6 +135,10 @@ final class EventRunner {
       case Event.Wipe _ -> fault("wipe " + name, () -> server.process().wipe());
       case Event.Pause pause -> fault("pause " + name, () -> faults.pause(server, pause.forS()));
       case Event.Slow slow -> fault(Faults.describe(server, slow), () -> faults.slow(server, slow));
+      case Event.Rob rob ->
+          fault(
+              "rob " + name + " of " + rob.percent() + "%",
+              () -> robberies.rob(server, rob, rob.forS()));
       case Event.Partition cut ->
           fault(
               "cut " + name + " off from " + lower(cut.from()),
@@ -170,6 +176,10 @@ final class EventRunner {
               });
       case Event.RollingRestart roll ->
           fault("restart every node in turn", () -> faults.rollingRestart(roll.gapS()));
+      case Event.RobMany rob ->
+          fault(
+              "rob " + rob.nodesPercent() + "% of the nodes of " + rob.percent() + "%",
+              () -> robberies.robInTurn(cluster.running(), rob));
       case Event.KillDirectory _ -> fault("kill the directory's majority", faults::killDirectory);
       case Event.Confine confine ->
           harmless(

@@ -52,6 +52,7 @@ final class Shards {
             String name = cluster.get("/v1/admin/nodes").path("directory_leader").asText("");
             yield any(it -> name.isEmpty() || it.name.equals(name));
           }
+          case "busiest" -> busiestLeader();
           case "node" -> cluster.server(group);
           case "outsider" ->
               outsider(
@@ -133,6 +134,16 @@ final class Shards {
       Thread.sleep(100);
     }
     throw new IOException("the busiest shard of " + group + " has no leader");
+  }
+
+  private TargetNode busiestLeader() throws IOException, InterruptedException {
+    Map<String, Double> led =
+        cluster.allRanges().stream()
+            .filter(range -> !range.leader().isEmpty())
+            .collect(Collectors.toMap(Range::leader, Range::requestsPerS, Double::sum));
+    return cluster.running().stream()
+        .max(Comparator.comparingDouble(server -> led.getOrDefault(server.name, 0.0)))
+        .orElseThrow(() -> new IOException("no server is running"));
   }
 
   private String hottest(String group, double atS) {

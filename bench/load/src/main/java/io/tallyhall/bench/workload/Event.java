@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallyhall.api.Rules;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Something done to the cluster or to a group while the load runs. */
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.Partition.class, name = "partition"),
   @JsonSubTypes.Type(value = Event.Skew.class, name = "skew"),
   @JsonSubTypes.Type(value = Event.Slow.class, name = "slow"),
+  @JsonSubTypes.Type(value = Event.Rob.class, name = "rob"),
+  @JsonSubTypes.Type(value = Event.RobMany.class, name = "rob_many"),
   @JsonSubTypes.Type(value = Event.Stop.class, name = "stop"),
   @JsonSubTypes.Type(value = Event.CopyDisk.class, name = "copy_disk"),
   @JsonSubTypes.Type(value = Event.RestoreDisk.class, name = "restore_disk"),
@@ -236,6 +239,54 @@ public sealed interface Event {
       Checks.that(
           delayMs + lossPercent + diskMs > 0 || cpuPercent != null,
           "slow needs delay_ms, loss_percent, cpu_percent or disk_ms");
+    }
+  }
+
+  /** Takes {@code percent} of a node's time, in pieces of about {@code pieceMs}. */
+  interface Theft {
+    int percent();
+
+    @Nullable Double pieceMs();
+
+    default double share() {
+      return percent() / 100.0;
+    }
+
+    default double meanPieceMs() {
+      return Objects.requireNonNullElse(pieceMs(), 5.0);
+    }
+
+    private static void check(double forS, int percent, @Nullable Double pieceMs) {
+      Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+      Checks.within("percent", percent, 1, 99);
+      Checks.within("piece_ms", Objects.requireNonNullElse(pieceMs, 1.0), 1, 1_000);
+    }
+  }
+
+  record Rob(
+      double atS,
+      @JsonProperty(required = true) String server,
+      @JsonProperty(required = true) double forS,
+      @JsonProperty(required = true) int percent,
+      @Nullable Double pieceMs)
+      implements OnServer, Theft {
+    public Rob {
+      Theft.check(forS, percent, pieceMs);
+    }
+  }
+
+  record RobMany(
+      double atS,
+      @JsonProperty(required = true) int nodesPercent,
+      @JsonProperty(required = true) double spellS,
+      @JsonProperty(required = true) double forS,
+      @JsonProperty(required = true) int percent,
+      @Nullable Double pieceMs)
+      implements OnCluster, Theft {
+    public RobMany {
+      Checks.within("nodes_percent", nodesPercent, 1, 100);
+      Checks.within("spell_s", spellS, 0.1, Checks.MAX_SECONDS);
+      Theft.check(forS, percent, pieceMs);
     }
   }
 

@@ -36,7 +36,8 @@ public record Workload(
     @Nullable List<Event> steps) {
   private static final int MAX_MEBIBYTES = 16;
   private static final Pattern ROLE =
-      Pattern.compile("(?:leader|follower|receiver):(.+)|node:.+|coordinator|outsider|any|last");
+      Pattern.compile(
+          "(?:leader|follower|receiver):(.+)|node:.+|busiest|coordinator|outsider|any|last");
 
   public Workload {
     Checks.that(format == 1, "format must be 1");
