@@ -15,6 +15,7 @@ import io.tallyhall.cli.remote.InitCommand;
 import io.tallyhall.cli.remote.KeyCommands;
 import io.tallyhall.cli.remote.LimitsCommand;
 import io.tallyhall.cli.remote.PlansCommand;
+import io.tallyhall.cli.remote.RemotePreload;
 import io.tallyhall.cli.remote.RestoreCommand;
 import io.tallyhall.cli.remote.SubjectsCommand;
 import io.tallyhall.cli.remote.TokensCommand;
@@ -93,16 +94,27 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    boolean isNode = arguments.length > 0 && arguments[0].equals("node");
-    if (arguments.length > 0 && arguments[0].equals("bench")) {
+    String name = arguments.length > 0 ? arguments[0] : "";
+    if (name.equals("bench")) {
       // The generator's own delays count as the nodes'.
       DiskCore.avoidFromNowOn();
     }
-    if (isNode) {
+    if (name.equals("node")) {
       Preload.begin();
+    } else if (!name.startsWith("-")) {
+      RemotePreload.begin();
     }
-    System.exit(
-        (isNode ? configured(new CommandLine(new NodeOnly())) : commandLine()).execute(arguments));
+    System.exit(commandLineFor(name).execute(arguments));
+  }
+
+  /** Reading every other command's options would take longer than most commands do. */
+  private static CommandLine commandLineFor(String name) {
+    for (Class<?> command : Main.class.getAnnotation(Command.class).subcommands()) {
+      if (command.getAnnotation(Command.class).name().equals(name)) {
+        return configured(new CommandLine(new Bare()).addSubcommand(command));
+      }
+    }
+    return commandLine();
   }
 
   /** The command line, with any further subcommands. */
@@ -168,14 +180,13 @@ public final class Main {
         : CommandLine.ExitCode.SOFTWARE;
   }
 
-  /** Reading every other command's options would add 0.2 s to a node's start. */
+  /** The same as {@link Main}, with no subcommands. */
   @Command(
       name = "tallyhall",
       mixinStandardHelpOptions = true,
       scope = ScopeType.INHERIT,
-      versionProvider = Version.class,
-      subcommands = NodeCommand.class)
-  private static final class NodeOnly {}
+      versionProvider = Version.class)
+  private static final class Bare {}
 
   static final class Version implements CommandLine.IVersionProvider {
     @Override
