@@ -22,18 +22,20 @@ final class ArrivingBody {
   void append(ByteBuf piece) {
     size += piece.readableBytes();
     byte[] bytes = ByteBufUtil.getBytes(piece);
-    if (last.size() + bytes.length < BLOCK_BYTES) {
+    if (size > bytes.length && last.size() + bytes.length < BLOCK_BYTES) {
       last.raw(bytes, 0, bytes.length);
     } else {
-      blocks.add(last.toArray());
+      if (last.size() > 0) {
+        blocks.add(last.toArray());
+        last = new ByteWriter(0);
+      }
       blocks.add(bytes);
-      last = new ByteWriter(0);
     }
   }
 
   byte[] toArray() {
-    if (blocks.isEmpty()) {
-      return last.toArray();
+    if (blocks.size() == 1 && last.size() == 0) {
+      return blocks.getFirst();
     }
     ByteBuffer whole = ByteBuffer.allocate(size);
     blocks.forEach(whole::put);

@@ -1,18 +1,17 @@
 package io.tallyhall.server.http;
 
+import io.netty.util.AsciiString;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.tallyhall.api.CallNumber;
 import io.tallyhall.api.Rules;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * Reads each call's {@link CallNumber}. They come in a header, since nodes of 0.6.0 refuse a field
  * that they do not know.
  */
 final class CallNumbers {
-  private static final String HEADER = "Tallyhall-Calls";
-  private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
+  private static final AsciiString HEADER = AsciiString.cached("Tallyhall-Calls");
   private static final String FORM =
       HEADER + " must be given once, as a series and a count for each call, such as 8125:7,,8";
 
@@ -37,7 +36,7 @@ final class CallNumbers {
   }
 
   private static long whole(String text) {
-    Rules.check(DIGITS.matcher(text).matches(), FORM);
+    Rules.check(TextForms.isDigits(text), FORM);
     return Long.parseLong(text);
   }
 }

@@ -1,5 +1,7 @@
 package io.tallyhall.server.http;
 
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.tallyhall.api.Answer;
@@ -14,6 +16,9 @@ import java.util.function.Supplier;
  * own. An empty one is left out.
  */
 record EchoedFields(String workspace, String key) {
+  private static final SerializableString WORKSPACE = new SerializedString("workspace");
+  private static final SerializableString KEY = new SerializedString("key");
+
   /** For a request that may be invalid: whichever of the two can be read and is within bounds. */
   static EchoedFields ofReadable(Supplier<String> workspace, Supplier<String> key) {
     return new EchoedFields(readable(workspace), readable(key));
@@ -30,10 +35,12 @@ record EchoedFields(String workspace, String key) {
   void write(Answer answer, JsonGenerator json) throws IOException {
     new AnswerJson(json).write(answer);
     if (!workspace.isEmpty()) {
-      json.writeStringField("workspace", workspace);
+      json.writeFieldName(WORKSPACE);
+      json.writeString(workspace);
     }
     if (!key.isEmpty()) {
-      json.writeStringField("key", key);
+      json.writeFieldName(KEY);
+      json.writeString(key);
     }
   }
 

@@ -4,7 +4,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import io.tallyhall.api.Status;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class EpochHeader {
   static final AsciiString NAME = AsciiString.cached("tallyhall-epoch");
-  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
 
   private EpochHeader() {}
 
@@ -28,7 +26,7 @@ final class EpochHeader {
     String seen = request.get(NAME);
     if (seen == null) {
       return null;
-    } else if (!NUMBER.matcher(seen).matches()) {
+    } else if (!TextForms.isDigits(seen)) {
       return Responses.refusal(Status.INVALID, "Tallyhall-Epoch must be a whole number");
     }
     return Long.parseLong(seen) <= epoch

@@ -1,17 +1,12 @@
 package io.tallyhall.server.http;
 
+import java.util.Collection;
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tallyhall.api.Amounts;
@@ -24,7 +19,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +35,7 @@ final class JsonFields {
   /** Keeps a body's tree to about the size of the largest legal batch's, which has 150,000. */
   static final int MAX_TOKENS = 160_000;
 
-  private static final JsonMapper JSON =
-      new JsonMapper(
+  private static final JsonFactory JSON =
           JsonFactory.builder()
               .disable(JsonFactory.Feature.CHARSET_DETECTION)
               .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
@@ -52,23 +45,20 @@ final class JsonFields {
                       .maxNameLength(MAX_NAME_BYTES)
                       .maxTokenCount(MAX_TOKENS)
                       .build())
-              .build());
+              .build();
 
-  /** The value of a field that is given twice. It spoils only the call that it is in. */
-  private static final JsonNode REPEATED = MissingNode.getInstance();
+  private final JsonObject object;
 
-  private final JsonNode object;
-
-  JsonFields(String what, @Nullable JsonNode object) {
-    if (object == null || !object.isObject()) {
+  JsonFields(String what, @Nullable Object value) {
+    if (!(value instanceof JsonObject fields)) {
       throw new InvalidRequestException(what + " must be a JSON object");
     }
-    this.object = object;
+    this.object = fields;
   }
 
   static JsonFields parse(byte[] body) {
     // Jackson alone would accept overlong encodings, and so two spellings of one key.
-    if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(body), StandardCharsets.UTF_8)) {
+    if (!isAscii(body) && !ByteBufUtil.isText(Unpooled.wrappedBuffer(body), StandardCharsets.UTF_8)) {
       throw new InvalidRequestException("the body must be UTF-8");
     }
     try (JsonParser parser = JSON.createParser(body)) {
@@ -81,7 +71,7 @@ final class JsonFields {
   private static JsonFields parse(JsonParser parser) throws IOException {
     try {
       JsonFields fields =
-          new JsonFields("the body", parser.nextToken() == null ? null : readValue(parser));
+          new JsonFields("the body", parser.nextToken() == null ? null : JsonObject.readValue(parser));
       if (parser.nextToken() != null) {
         throw new InvalidRequestException(
             "the body must be one JSON object, with nothing after it");
@@ -97,35 +87,12 @@ final class JsonFields {
     }
   }
 
-  private static JsonNode readValue(JsonParser parser) throws IOException {
-    JsonNodeFactory nodes = JsonNodeFactory.instance;
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> {
-        ObjectNode object = nodes.objectNode();
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-          parser.nextToken();
-          if (object.replace(name, readValue(parser)) != null) {
-            object.set(name, REPEATED);
-          }
-        }
-        yield object;
-      }
-      case START_ARRAY -> {
-        ArrayNode array = nodes.arrayNode();
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          array.add(readValue(parser));
-        }
-        yield array;
-      }
-      case VALUE_STRING -> nodes.textNode(parser.getText());
-      case VALUE_NUMBER_INT ->
-          parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-              ? nodes.numberNode(parser.getBigIntegerValue())
-              : nodes.numberNode(parser.getLongValue());
-      case VALUE_NUMBER_FLOAT -> nodes.numberNode(parser.getDoubleValue());
-      case VALUE_TRUE, VALUE_FALSE -> nodes.booleanNode(parser.getBooleanValue());
-      default -> nodes.nullNode();
-    };
+  private static boolean isAscii(byte[] body) {
+    int bits = 0;
+    for (byte each : body) {
+      bits |= each;
+    }
+    return bits >= 0;
   }
 
   /** Keeps a caller's own text from making an answer large. */
@@ -135,15 +102,15 @@ final class JsonFields {
         : text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_CHARS)) + "...";
   }
 
-  JsonFields only(List<String> known) {
-    for (Map.Entry<String, JsonNode> field : object.properties()) {
-      if (!known.contains(field.getKey())) {
+  JsonFields only(Collection<String> known) {
+    for (int place = 0; place < object.size(); place++) {
+      if (!known.contains(object.name(place))) {
         throw new InvalidRequestException(
-            shorten(field.getKey())
+            shorten(object.name(place))
                 + " is not a field of this call, which takes "
                 + String.join(", ", known));
       }
-      once(field.getKey(), field.getValue());
+      once(object.name(place), object.value(place));
     }
     return this;
   }
@@ -153,11 +120,11 @@ final class JsonFields {
   }
 
   boolean has(String name) {
-    return object.has(name);
+    return object.placeOf(name) >= 0;
   }
 
   String text(String name) {
-    return field(name, JsonNode::isTextual, "a string").textValue();
+    return field(name, String.class, "a string");
   }
 
   @Nullable String optionalText(String name) {
@@ -165,7 +132,7 @@ final class JsonFields {
   }
 
   boolean flag(String name) {
-    return has(name) && field(name, JsonNode::isBoolean, "true or false").booleanValue();
+    return has(name) && field(name, Boolean.class, "true or false");
   }
 
   @Nullable Boolean optionalFlag(String name) {
@@ -177,7 +144,7 @@ final class JsonFields {
   }
 
   List<String> names() {
-    return object.propertyStream().map(Map.Entry::getKey).toList();
+    return IntStream.range(0, object.size()).mapToObj(object::name).toList();
   }
 
   /** Numbers beyond a long saturate, and are then refused by the field's own bounds. */
@@ -201,76 +168,72 @@ final class JsonFields {
     return names.parse(name, text(name));
   }
 
-  JsonNode list(String name) {
-    return field(name, JsonNode::isArray, "a list");
+  /** Its items are values of a {@link JsonObject}. */
+  List<?> list(String name) {
+    return field(name, List.class, "a list");
   }
 
   long[] wholes(String name) {
     Rules.check(
-        list(name).valueStream().allMatch(JsonNode::isIntegralNumber),
-        name + " must list whole numbers");
-    return list(name)
-        .valueStream()
-        .mapToLong(value -> value.canConvertToLong() ? value.longValue() : Long.MAX_VALUE)
-        .toArray();
+        list(name).stream().allMatch(Long.class::isInstance), name + " must list whole numbers");
+    return list(name).stream().mapToLong(Long.class::cast).toArray();
   }
 
   Amounts amounts(String name) {
-    JsonFields byMeter = new JsonFields(name, required(name));
-    if (byMeter.object.isEmpty()) {
+    JsonFields byMeter = object(name);
+    if (byMeter.object.size() == 0) {
       throw new InvalidRequestException(name + " must name at least one meter");
     }
     if (byMeter.object.size() == 1) {
-      String meter = byMeter.object.fieldNames().next();
+      String meter = byMeter.object.name(0);
       return Amounts.of(meter, byMeter.whole(name, meter));
     }
     Map<String, Long> amounts = new HashMap<>();
-    byMeter.object.fieldNames().forEachRemaining(m -> amounts.put(m, byMeter.whole(name, m)));
+    byMeter.names().forEach(meter -> amounts.put(meter, byMeter.whole(name, meter)));
     return Amounts.of(amounts);
   }
 
   Labels labels() {
     Map<String, String> byName = new HashMap<>();
-    for (Map.Entry<String, JsonNode> label :
-        new JsonFields("labels", required("labels")).object.properties()) {
-      String field = "labels." + shorten(label.getKey());
-      if (!once(field, label.getValue()).isTextual()) {
+    JsonObject labels = object("labels").object;
+    for (int place = 0; place < labels.size(); place++) {
+      String field = "labels." + shorten(labels.name(place));
+      if (!(once(field, labels.value(place)) instanceof String text)) {
         throw new InvalidRequestException(field + " must be a string");
       }
-      byName.put(label.getKey(), label.getValue().textValue());
+      byName.put(labels.name(place), text);
     }
     return Labels.of(byName);
   }
 
   private long whole(String parent, String name) {
-    JsonNode value = required(name);
-    if (!value.isIntegralNumber()) {
+    if (!(required(name) instanceof Long value)) {
       throw new InvalidRequestException(
           (parent.isEmpty() ? "" : parent + ".")
               + shorten(name)
               + " must be a whole number, with no fraction, exponent or quotes");
     }
-    return value.canConvertToLong() ? value.longValue() : Long.MAX_VALUE;
-  }
-
-  private JsonNode field(String name, Predicate<JsonNode> isRightType, String type) {
-    JsonNode value = required(name);
-    if (!isRightType.test(value)) {
-      throw new InvalidRequestException(name + " must be " + type);
-    }
     return value;
   }
 
-  private JsonNode required(String name) {
-    JsonNode value = object.get(name);
-    if (value == null) {
-      throw new InvalidRequestException(name + " is required");
+  private <T> T field(String name, Class<T> type, String described) {
+    Object value = required(name);
+    if (!type.isInstance(value)) {
+      throw new InvalidRequestException(name + " must be " + described);
     }
-    return once(name, value);
+    return type.cast(value);
   }
 
-  private static JsonNode once(String name, JsonNode value) {
-    if (value.isMissingNode()) {
+  private Object required(String name) {
+    int place = object.placeOf(name);
+    if (place < 0) {
+      throw new InvalidRequestException(name + " is required");
+    }
+    return once(name, object.value(place));
+  }
+
+  private static Object once(String name, Object value) {
+    if (value == JsonObject.Mark.REPEATED) {
       throw new InvalidRequestException(shorten(name) + " must be given only once");
     }
     return value;

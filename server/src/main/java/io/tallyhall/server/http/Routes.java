@@ -104,6 +104,11 @@ final class Routes {
       return plain;
     }
     QueryStringDecoder parts = new QueryStringDecoder(url);
+    plain = byPlainUrl.get(parts.rawPath());
+    if (plain != null && plain.endpoint().method().equals(method)) {
+      Endpoint endpoint = plain.endpoint();
+      return new Found(endpoint, parameters(endpoint, endpoint.segments(), parts.rawQuery()));
+    }
     List<String> path = segments(parts.rawPath());
     List<String> allowed = new ArrayList<>();
     for (Endpoint endpoint : endpoints) {

@@ -95,6 +95,16 @@ final class TextForms {
     }
   }
 
+  /** Whether it is a number of 1 to 18 digits and nothing else, which fits a long. */
+  static boolean isDigits(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) < '0' || text.charAt(i) > '9') {
+        return false;
+      }
+    }
+    return !text.isEmpty() && text.length() <= 18;
+  }
+
   /** The inverse of {@link Position#toString}. */
   static Position parseCursor(String text) {
     if (text.length() != 48 || !text.chars().allMatch(HexFormat::isHexDigit)) {

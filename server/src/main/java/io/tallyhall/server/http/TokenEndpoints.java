@@ -1,6 +1,5 @@
 package io.tallyhall.server.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
 import io.tallyhall.cluster.admin.AdminReply;
@@ -116,8 +115,8 @@ final class TokenEndpoints {
 
   private static Access.Granted access(JsonFields body) {
     Set<Scope> scopes = new TreeSet<>();
-    for (JsonNode scope : body.list("scopes")) {
-      scopes.add(SCOPES.parse("each of scopes", scope.asText()));
+    for (Object scope : body.list("scopes")) {
+      scopes.add(SCOPES.parse("each of scopes", scope instanceof String text ? text : ""));
     }
     if (scopes.isEmpty()) {
       throw new InvalidRequestException("scopes must name at least one scope");

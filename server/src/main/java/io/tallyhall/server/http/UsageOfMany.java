@@ -2,7 +2,6 @@ package io.tallyhall.server.http;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
@@ -34,12 +33,12 @@ final class UsageOfMany {
   }
 
   static void read(HttpCall call, Function<String, Request> readOf) {
-    JsonNode names = call.body().only("workspaces").list("workspaces");
+    List<?> names = call.body().only("workspaces").list("workspaces");
     Rules.checkRange("the number of workspaces", names.size(), 1, Rules.MAX_PAGE);
-    if (!names.valueStream().allMatch(JsonNode::isTextual)) {
+    if (!names.stream().allMatch(String.class::isInstance)) {
       throw new InvalidRequestException("each of workspaces must be a string");
     }
-    new UsageOfMany(call, names.valueStream().map(JsonNode::textValue).map(readOf).toList())
+    new UsageOfMany(call, names.stream().map(String.class::cast).map(readOf).toList())
         .readSome();
   }
 

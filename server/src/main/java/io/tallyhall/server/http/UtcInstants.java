@@ -1,11 +1,15 @@
 package io.tallyhall.server.http;
 
+import java.time.Instant;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import org.jspecify.annotations.Nullable;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 
 /**
- * Reads the form of instant that the clients put in every call. The JDK's general parser took a
- * quarter of an I/O thread's time.
+ * Reads the form of instant that the clients put in every call, and writes those of answers. The
+ * JDK's general parser took a quarter of an I/O thread's time, and its formatter a twentieth.
  */
 final class UtcInstants {
   static final long OTHER_FORM = Long.MIN_VALUE;
@@ -15,7 +19,23 @@ final class UtcInstants {
 
   private static final int FRACTION_AT = FORM.indexOf('.') + 1;
 
+  private record Written(long epochMs, SerializableString text) {}
+
+  /** Answers that leave together share a few instants. Threads may race, and then write twice. */
+  private static final @Nullable Written[] RECENT = new Written[64];
+
   private UtcInstants() {}
+
+  static SerializableString text(long epochMs) {
+    int slot = Math.floorMod(epochMs, RECENT.length);
+    Written known = RECENT[slot];
+    if (known == null || known.epochMs() != epochMs) {
+      var text = new SerializedString(Instant.ofEpochMilli(epochMs).toString());
+      known = new Written(epochMs, text);
+      RECENT[slot] = known;
+    }
+    return known.text();
+  }
 
   /** Throws {@link java.time.DateTimeException} for a date or time that does not exist. */
   static long parseMillis(String text) {

@@ -4,10 +4,10 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,7 @@ class JsonFieldsTest {
 
   @Test
   void aRepeatedFieldSpoilsOnlyItsOwnItem() {
-    JsonNode items =
+    List<?> items =
         parse("{'r':[{'amounts':{'t':1}},{'amounts':{'t':1,'t':2}},{'a':1,'a':1,'a':1}]}")
             .list("r");
     assertThat(new JsonFields("item", items.get(0)).amounts("amounts"))
@@ -60,7 +60,7 @@ class JsonFieldsTest {
     assertThatThrownBy(() -> parse(body)).isInstanceOf(InvalidRequestException.class);
   }
 
-  private static JsonNode batchOf(int count, String item) {
+  private static List<?> batchOf(int count, String item) {
     return parse("{'r':[" + String.join(",", Collections.nCopies(count, item)) + "]}").list("r");
   }
 
