@@ -36,6 +36,21 @@ class JsonFieldsTest {
         .hasMessage("a must be given only once");
   }
 
+  /** "Aa" and "BB" have one hash, and a large object is searched in another way. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 14, 15, 16, 100})
+  void fieldsAreToldApartInAnObjectOfAnySize(int others) {
+    String more = IntStream.range(0, others).mapToObj(i -> ",'m" + i + "':" + i).collect(joining());
+
+    JsonFields fields = parse("{'Aa':1,'twice':2" + more + ",'AaAa':3,'BBBB':4,'twice':5}");
+
+    assertThat(fields.names()).hasSize(others + 4).startsWith("Aa").endsWith("BBBB");
+    assertThat(fields.whole("Aa")).isEqualTo(1);
+    assertThat(fields.whole("BBBB")).isEqualTo(4);
+    assertThat(fields.has("BB")).isFalse();
+    assertThatThrownBy(() -> fields.whole("twice")).hasMessage("twice must be given only once");
+  }
+
   @Test
   void aLongNameIsRefusedBeforeItIsKept() {
     assertThatThrownBy(() -> parse("{'" + "n".repeat(1_000) + "':1}"))

@@ -3,6 +3,7 @@ package io.tallyhall.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.InvalidRequestException;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
@@ -33,6 +34,13 @@ class TextFormsTest {
       assertThat(outcome(() -> TextForms.parseInstant("at", text)))
           .as(text)
           .isEqualTo(outcome(() -> TextForms.parseTime("at", text).toInstant().toEpochMilli()));
+    }
+  }
+
+  @Test
+  void instantsThatShareASlotAreEachWrittenAsTheirOwn() {
+    for (long ms : new long[] {0, 64, 0, -64, -1, 1_800_000_000_000L, 1_800_000_000_064L}) {
+      assertThat(UtcInstants.text(ms).getValue()).isEqualTo(Instant.ofEpochMilli(ms).toString());
     }
   }
 

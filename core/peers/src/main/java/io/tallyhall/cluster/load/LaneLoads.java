@@ -9,8 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What the lanes of one node last told each other of their load. Any lane's thread may use it. */
 public final class LaneLoads {
-  /** One lane's word. */
-  public record Lane(Member member, Load load, boolean overloaded) {}
+  /**
+   * One lane's word.
+   *
+   * @param isolatedCalls a second, in its ranges that lie within one workspace
+   */
+  public record Lane(Member member, Load load, boolean overloaded, double isolatedCalls) {}
 
   private final AtomicReferenceArray<@Nullable Lane> lanes;
 

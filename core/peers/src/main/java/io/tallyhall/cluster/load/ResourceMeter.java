@@ -28,6 +28,8 @@ public final class ResourceMeter {
   private static final double STALL_POWER = 3;
 
   private final Clock clock;
+  private int turns;
+  private double turnNanos;
   private double ioThreads = 1;
   private long sends;
   private long sendNanos;
@@ -56,6 +58,7 @@ public final class ResourceMeter {
   public void turnEnded() {
     workedNanos += clock.nanos() - workingSinceNanos;
     workingSinceNanos = IDLE;
+    turns++;
   }
 
   /** Call a few times a second. A node that refuses requests counts as fully busy. */
@@ -64,6 +67,8 @@ public final class ResourceMeter {
     if (now > measuredNanos) {
       double share = overloaded ? 1 : Math.min(1, (double) workedNanos / (now - measuredNanos));
       busy += BUSY_SMOOTHING * (share - busy);
+      turnNanos += BUSY_SMOOTHING * ((double) workedNanos / Math.max(1, turns) - turnNanos);
+      turns = 0;
       workedNanos = 0;
       measuredNanos = now;
     }
@@ -108,6 +113,11 @@ public final class ResourceMeter {
   /** From 0 to 1, over about the last second. */
   public double busy() {
     return busy;
+  }
+
+  /** The mean length of a turn, over about the last second. */
+  double turnNanos() {
+    return turnNanos;
   }
 
   /** The longest wait for the log since the last call, counting one that has not ended. */

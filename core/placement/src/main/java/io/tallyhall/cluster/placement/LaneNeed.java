@@ -11,7 +11,7 @@ final class LaneNeed {
   private static final double LIGHT = 0.5;
 
   /** Of that rate. Fewer calls seldom share a sync, so packing them saves less and less. */
-  private static final double SHARING_SYNCS = 0.02;
+  private static final double SHARING_SYNCS = 0.01;
 
   private static final long LEAST_PATIENCE_MILLIS = 5_000;
 
@@ -45,15 +45,15 @@ final class LaneNeed {
    * Whether the lane should take no load, and give away what it has.
    *
    * @param calls a second, in all of the node's replicas
-   * @param overloaded whether this lane or one before it is short of time
+   * @param needed whatever the calls, as when this lane or one before it is short of time
    */
-  boolean isSpare(long elapsedMillis, double calls, boolean overloaded, int replicas, long bytes) {
+  boolean isSpare(long elapsedMillis, double calls, boolean needed, int replicas, long bytes) {
     if (replicas == 0) {
       packed |= lullMillis > 0;
       lullMillis = 0;
-      return !overloaded && calls < lane * callsPerLane;
+      return !needed && calls < lane * callsPerLane;
     }
-    if (overloaded || !isLightFor(lane, calls)) {
+    if (needed || !isLightFor(lane, calls)) {
       if (packed) {
         leastPatienceMillis = Math.min(MOST_PATIENCE_MILLIS, BACKOFF * leastPatienceMillis);
       }

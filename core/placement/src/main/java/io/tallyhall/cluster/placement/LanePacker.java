@@ -3,6 +3,7 @@ package io.tallyhall.cluster.placement;
 import io.tallyhall.cluster.load.LaneLoads;
 import io.tallyhall.cluster.load.LaneLoads.Lane;
 import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.replication.ReplicaView;
@@ -42,15 +43,19 @@ public final class LanePacker {
       return;
     }
     Load own = site.meter().expected();
-    lanes = laneLoads.exchange(new Lane(self, own, site.meter().isOverloaded()));
+    lanes = laneLoads.exchange(new Lane(self, own, site.meter().hasLongFullTurns(), isolatedCalls()));
     boolean overloaded = lanes.stream().limit(self.lane() + 1L).anyMatch(Lane::overloaded);
+    // A move would cost a hot workspace its worst second.
+    boolean keepsAHotWorkspace =
+        own.replicas() > 0
+            && lanes.stream().mapToDouble(Lane::isolatedCalls).sum() >= NodeLoadMeter.LEAST_HOT_RATE;
     long elapsedMillis = site.nowMillis() - judgedMillis;
     judgedMillis += elapsedMillis;
     site.meter()
         .setSpare(
             self.lane() > 0
                 && need.isSpare(
-                    elapsedMillis, calls(), overloaded, own.replicas(), own.recordBytes()));
+                    elapsedMillis, calls(), overloaded || keepsAHotWorkspace, own.replicas(), own.recordBytes()));
     // The directory would take seconds to tell that a lane has opened.
     for (Lane lane : lanes) {
       if (lane.member().lane() != self.lane() && lane.load().open()) {
@@ -76,6 +81,13 @@ public final class LanePacker {
 
   private double calls() {
     return lanes.stream().mapToDouble(lane -> lane.load().applied()).sum();
+  }
+
+  private double isolatedCalls() {
+    return site.meter().inFocus().stream()
+        .filter(view -> view.bounds() != null && view.bounds().withinOneWorkspace())
+        .mapToDouble(view -> site.meter().traffic(view.group()).rate())
+        .sum();
   }
 
   private void packInto(Member taker, Load own) {

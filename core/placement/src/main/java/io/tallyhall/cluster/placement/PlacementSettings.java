@@ -19,7 +19,7 @@ public record PlacementSettings(
     long mergeAfterMillis,
     double callsPerLane) {
   public static final PlacementSettings DEFAULTS =
-      new PlacementSettings(4, 200, 2L << 30, 30_000, true, 3_600_000, 100_000);
+      new PlacementSettings(4, 200, 2L << 30, 30_000, true, 3_600_000, 300_000);
 
   /** With no merges, and every lane in use. */
   public PlacementSettings(
