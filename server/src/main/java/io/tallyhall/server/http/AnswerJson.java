@@ -1,6 +1,8 @@
 package io.tallyhall.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedPage;
@@ -13,12 +15,14 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceView;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the fields of an answer into a JSON object that the caller has opened. */
 final class AnswerJson {
+  private static final SerializableString STATUS = new SerializedString("status");
+  private static final SerializableString DECIDED_AT = new SerializedString("decided_at");
+
   private final JsonGenerator json;
 
   AnswerJson(JsonGenerator json) {
@@ -30,10 +34,12 @@ final class AnswerJson {
   }
 
   void write(Answer answer) throws IOException {
-    json.writeStringField("status", TextForms.STATUSES.of(answer.status()));
+    json.writeFieldName(STATUS);
+    json.writeString(TextForms.STATUSES.of(answer.status()));
     switch (answer) {
       case Answer.Allowed allowed -> {
-        instant("decided_at", allowed.decidedAtMs());
+        json.writeFieldName(DECIDED_AT);
+        json.writeString(UtcInstants.text(allowed.decidedAtMs()));
         hold(allowed.hold());
         replayed(allowed.replayed());
       }
@@ -291,7 +297,7 @@ final class AnswerJson {
 
   void instant(String name, long epochMs) throws IOException {
     json.writeStringField(
-        name, epochMs == Answer.NEVER ? null : Instant.ofEpochMilli(epochMs).toString());
+        name, epochMs == Answer.NEVER ? null : UtcInstants.text(epochMs).getValue());
   }
 
   private void cursor(@Nullable Position next) throws IOException {
