@@ -235,7 +235,7 @@ final class AnswerJson {
         "expires_at",
         grant.expiresAtMs() == Answer.NEVER
             ? "never"
-            : Instant.ofEpochMilli(grant.expiresAtMs()).toString());
+            : UtcInstants.text(grant.expiresAtMs()).getValue());
     json.writeNumberField("left", grant.left());
   }
 

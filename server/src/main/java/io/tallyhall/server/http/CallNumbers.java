@@ -1,7 +1,7 @@
 package io.tallyhall.server.http;
 
-import io.netty.util.AsciiString;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
 import io.tallyhall.api.CallNumber;
 import io.tallyhall.api.Rules;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tallyhall.server.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;

@@ -1,7 +1,5 @@
 package io.tallyhall.server.http;
 
-import java.util.Collection;
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -16,9 +14,11 @@ import io.tallyhall.api.Rules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +36,16 @@ final class JsonFields {
   static final int MAX_TOKENS = 160_000;
 
   private static final JsonFactory JSON =
-          JsonFactory.builder()
-              .disable(JsonFactory.Feature.CHARSET_DETECTION)
-              .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-              .streamReadConstraints(
-                  StreamReadConstraints.builder()
-                      .maxNestingDepth(MAX_DEPTH)
-                      .maxNameLength(MAX_NAME_BYTES)
-                      .maxTokenCount(MAX_TOKENS)
-                      .build())
-              .build();
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_DEPTH)
+                  .maxNameLength(MAX_NAME_BYTES)
+                  .maxTokenCount(MAX_TOKENS)
+                  .build())
+          .build();
 
   private final JsonObject object;
 
@@ -58,7 +58,8 @@ final class JsonFields {
 
   static JsonFields parse(byte[] body) {
     // Jackson alone would accept overlong encodings, and so two spellings of one key.
-    if (!isAscii(body) && !ByteBufUtil.isText(Unpooled.wrappedBuffer(body), StandardCharsets.UTF_8)) {
+    if (!isAscii(body)
+        && !ByteBufUtil.isText(Unpooled.wrappedBuffer(body), StandardCharsets.UTF_8)) {
       throw new InvalidRequestException("the body must be UTF-8");
     }
     try (JsonParser parser = JSON.createParser(body)) {
@@ -71,7 +72,8 @@ final class JsonFields {
   private static JsonFields parse(JsonParser parser) throws IOException {
     try {
       JsonFields fields =
-          new JsonFields("the body", parser.nextToken() == null ? null : JsonObject.readValue(parser));
+          new JsonFields(
+              "the body", parser.nextToken() == null ? null : JsonObject.readValue(parser));
       if (parser.nextToken() != null) {
         throw new InvalidRequestException(
             "the body must be one JSON object, with nothing after it");

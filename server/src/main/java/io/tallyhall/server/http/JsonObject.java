@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A parsed object's fields, in order. A value is a string, a long, a boolean, a list, another
- * object or a {@link Mark}. A call has few fields and is asked for many that it lacks, which
- * arrays and a mask answer sooner than Jackson's tree. See journal/http-cost.md.
+ * object or a {@link Mark}. A call has few fields and is asked for many that it lacks, which arrays
+ * and a mask answer sooner than Jackson's tree. See journal/http-cost.md.
  */
 final class JsonObject {
   enum Mark {

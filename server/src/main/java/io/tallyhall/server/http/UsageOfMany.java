@@ -38,8 +38,7 @@ final class UsageOfMany {
     if (!names.stream().allMatch(String.class::isInstance)) {
       throw new InvalidRequestException("each of workspaces must be a string");
     }
-    new UsageOfMany(call, names.stream().map(String.class::cast).map(readOf).toList())
-        .readSome();
+    new UsageOfMany(call, names.stream().map(String.class::cast).map(readOf).toList()).readSome();
   }
 
   private void readSome() {

@@ -1,11 +1,11 @@
 package io.tallyhall.server.http;
 
-import java.time.Instant;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
-import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the form of instant that the clients put in every call, and writes those of answers. The

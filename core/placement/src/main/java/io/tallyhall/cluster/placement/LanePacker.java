@@ -43,19 +43,25 @@ public final class LanePacker {
       return;
     }
     Load own = site.meter().expected();
-    lanes = laneLoads.exchange(new Lane(self, own, site.meter().hasLongFullTurns(), isolatedCalls()));
+    lanes =
+        laneLoads.exchange(new Lane(self, own, site.meter().hasLongFullTurns(), isolatedCalls()));
     boolean overloaded = lanes.stream().limit(self.lane() + 1L).anyMatch(Lane::overloaded);
     // A move would cost a hot workspace its worst second.
     boolean keepsAHotWorkspace =
         own.replicas() > 0
-            && lanes.stream().mapToDouble(Lane::isolatedCalls).sum() >= NodeLoadMeter.LEAST_HOT_RATE;
+            && lanes.stream().mapToDouble(Lane::isolatedCalls).sum()
+                >= NodeLoadMeter.LEAST_HOT_RATE;
     long elapsedMillis = site.nowMillis() - judgedMillis;
     judgedMillis += elapsedMillis;
     site.meter()
         .setSpare(
             self.lane() > 0
                 && need.isSpare(
-                    elapsedMillis, calls(), overloaded || keepsAHotWorkspace, own.replicas(), own.recordBytes()));
+                    elapsedMillis,
+                    calls(),
+                    overloaded || keepsAHotWorkspace,
+                    own.replicas(),
+                    own.recordBytes()));
     // The directory would take seconds to tell that a lane has opened.
     for (Lane lane : lanes) {
       if (lane.member().lane() != self.lane() && lane.load().open()) {
