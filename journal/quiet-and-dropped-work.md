@@ -37,3 +37,16 @@ In every case the work is then stopped, and no longer left to run without a hold
 |---|---|
 | Cancel the asyncio task | The task that opened an abandoned generator may be doing other work by then. |
 | Cancel Java's future | That ends the scope, and usage that arrives afterwards could no longer be counted. |
+
+## The collector decides for generators
+
+The rule above for generators was a guess, and stopped a live one that yields `chunks.pop()` to a slow reader. It is gone, with its two times and its reading of bytecode.
+
+| Option | Verdict |
+|---|---|
+| See each resumption | Python 3.11 keeps no trace of one in a frame. `sys.monitoring` needs 3.12, and `sys.settrace` belongs to debuggers. It would also still stop a reader that pauses for longer than some time. |
+| Give every generator 15 minutes | Still a guess, and ten hang-ups would block a workspace for that long. |
+| Ask the collector | Chosen. A generator is dropped exactly when nothing refers to it, and the collector then closes it, which ends its scope in the usual way. |
+
+We had rejected the collector because it pauses the program, and because one live reference defeats it. The pause now comes only while a scope in a generator has been quiet for a minute, once a minute, and for at most 1% of the time.
+A live reference means that somebody can still read it, so keeping that hold is right. The price is that a program which stores a generator and forgets it keeps the hold for its 24 hours, as a blocked thread does.

@@ -15,6 +15,7 @@ import pytest
 from script import ALLOWED, BUSY, GONE, UNKNOWN, URLS, agree, echo_of, refusal, table, until
 from tallyhall import Client, Refused, Reservation, Unbilled, _resending, _scope, _tally
 from tallyhall._batching.window import MAX_BATCHES_PER_WORKSPACE
+from tallyhall._runner import background
 
 NINE = {"tokens": 9}
 ANSWERS: dict[str, dict[str, Any]] = {
@@ -75,6 +76,7 @@ class Steps:
         self._options: dict[str, Any] = {"key": str(uuid.uuid4()), "ttl": 600}
         self._client, self._scope, self._crowd = self._connect(), ExitStack(), ExitStack()
         self._awaited: list[str] = []
+        self._is_droppable = False
         self._threads, self._end = ThreadPoolExecutor(), self._scope.close
 
     def _connect(self) -> Client:
@@ -93,16 +95,14 @@ class Steps:
             case ["open_droppable"]:
                 self._hold = next(generator := self._droppable())
                 self._scope.callback(next, generator, None)
-            case ["stopped", amount]:
-                with pytest.raises(Refused, match="status='expired'"):
-                    self._hold.use("tokens", int(amount))
+                self._is_droppable = True
             case ["extend", seconds]:
                 self._hold.extend(int(seconds))
             case ["refused", status]:
                 twin = client.stream_reservation("w", NINE, **self._options)
                 with pytest.raises(Refused, match=f"status='{status}'"), twin:
                     pytest.fail("the work ran")
-            case ["use", amount]:
+            case ["use" | "stopped", amount]:
                 self._hold.use("tokens", int(amount))
             case ["end", status]:
                 refused = pytest.raises(Refused, match=f"status='{status}'")
@@ -135,6 +135,9 @@ class Steps:
             case ["node", kind, answer]:
                 self.node.answers[kind] = answer
             case ["await", kind, tokens]:
+                if self._is_droppable and kind in ("final", "record"):
+                    scope_of_hold = self._hold._scope
+                    background().start(scope_of_hold._resend(), scope_of_hold.send)
                 self._awaited.append(name := f"{kind} {tokens}")
                 until(lambda: [*self.node.calls.values()].count(name) >= self._awaited.count(name))
             case _:

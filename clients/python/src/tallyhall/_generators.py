@@ -1,64 +1,51 @@
-"""Tells whether a scope's block can have been dropped.
+"""Ends the scopes of generators that nothing can read any more.
 
-Only a generator's can: any other block runs until it ends. A framework drops a generator by no
-longer reading from it, and the block then waits at a `yield` until the collector finds it.
+A framework may drop a generator without closing it, and leave it in a cycle of references. Only the
+collector can tell it from one whose reader is slow, and it closes just those that were dropped.
 """
 
-import dis
-import functools
+import gc
 import inspect
+import math
 import sys
-from types import CodeType, FrameType
+import time
+from types import FrameType
 
+from tallyhall._threads import start_daemon
+
+# Quiet work that may have been dropped is looked for this often, which decides nothing.
+COLLECT_SECONDS = 60.0
+# A large heap makes it rarer, so that the program is paused for no more than this share of its time.
+_MAX_SHARE_PAUSED = 0.01
 _IS_GENERATOR = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
-# The lowest two bits of the argument of RESUME, as the `dis` module documents them.
-_AFTER_YIELD, _AFTER_YIELD_FROM, _PLACE_BITS = 1, 2, 3
-_AT_A_YIELD = (_AFTER_YIELD, _AFTER_YIELD_FROM)
+
+_next_collection_at = -math.inf
 
 
-class WatchedGenerator:
-    def __init__(self, frame: FrameType) -> None:
-        self._frame = frame
-        self._variables: list[int] = []
-
-    def is_unread(self) -> bool:
-        """Whether it waits at a `yield`, and shows no sign of having run since the last call.
-
-        Behind a slow reader it runs only for instants, but each chunk changes its variables.
-        """
-        frame = self._frame
-        if frame.f_back or _place(frame.f_code, frame.f_lasti) not in _AT_A_YIELD:
-            return False
-        before, self._variables = self._variables, [*map(id, list(frame.f_locals.values()))]
-        return before in ([], self._variables)
-
-    def hides_its_chunks(self) -> bool:
-        """Within `yield from`, chunks pass through it and change none of its variables."""
-        return _place(self._frame.f_code, self._frame.f_lasti) == _AFTER_YIELD_FROM
+def collect_if_quiet(seconds: float) -> None:
+    """On a thread of its own, since closing a generator runs the application's code."""
+    global _next_collection_at
+    if seconds >= COLLECT_SECONDS and time.monotonic() >= _next_collection_at:
+        _next_collection_at = time.monotonic() + COLLECT_SECONDS
+        start_daemon("tallyhall-collector", _collect)
 
 
-def enclosing_generator() -> WatchedGenerator | None:
-    """The function whose `with` statement is opening a scope, if it is a generator."""
+def _collect() -> None:
+    global _next_collection_at
+    began, busy = time.monotonic(), time.thread_time()
+    gc.collect()
+    rest = (time.thread_time() - busy) / _MAX_SHARE_PAUSED
+    _next_collection_at = max(_next_collection_at, began + rest)
+
+
+def is_in_generator() -> bool:
+    """Whether a generator is opening a scope. Any other block runs until it ends."""
     frame: FrameType | None = sys._getframe(1)
-    while frame and (_is_in(frame, "tallyhall", "contextlib") or _is_context_manager(frame)):
+    while frame and (not frame.f_code.co_flags & _IS_GENERATOR or _is_context_manager(frame)):
         frame = frame.f_back
-    return WatchedGenerator(frame) if frame and frame.f_code.co_flags & _IS_GENERATOR else None
-
-
-def _is_in(frame: FrameType, *packages: str) -> bool:
-    return str(frame.f_globals.get("__name__")).partition(".")[0] in packages
+    return frame is not None
 
 
 def _is_context_manager(frame: FrameType) -> bool:
     """Such a generator waits at its `yield` while the block that uses it runs."""
-    caller = frame.f_back
-    return bool(frame.f_code.co_flags & _IS_GENERATOR and caller and _is_in(caller, "contextlib"))
-
-
-@functools.lru_cache(maxsize=256)
-def _place(code: CodeType, offset: int) -> int:
-    """Tells a `yield` from an `await`, where it waits for its own work."""
-    for instruction in dis.get_instructions(code):
-        if instruction.opname == "RESUME" and instruction.offset >= offset:
-            return (instruction.arg or 0) & _PLACE_BITS
-    return 0
+    return frame.f_back is not None and frame.f_back.f_globals.get("__name__") == "contextlib"

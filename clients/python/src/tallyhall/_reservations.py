@@ -54,10 +54,7 @@ class _Hold(Generic[Result]):
         return self._scope.usage
 
     def use(self, meter: str, amount: int) -> None:
-        """Adds to the bill. The total is reported within a second, in the background.
-
-        If the scope has been stopped, it raises `Refused` after adding.
-        """
+        """Adds to the bill. The total is reported within a second, in the background."""
         scope, tally = self._scope, self._scope.tally
         if scope.pid != os.getpid():
             raise RuntimeError("the reservation belongs to the process that made it")
@@ -73,9 +70,6 @@ class _Hold(Generic[Result]):
             scope.still_working()
             tally.totals, tally.counts = {**tally.totals, meter: total}, True
         _exit.after_use(scope, amount)
-        if scope.is_stopped:
-            why = "nobody read from its generator for too long; all that it counted is billed"
-            raise Refused("the work must stop", Answer("expired", self.key, why))
         # A green thread that only computes would keep the reports from being sent.
         if are_green() and time.monotonic() > self._yield_at:
             time.sleep(0.001)
@@ -84,11 +78,10 @@ class _Hold(Generic[Result]):
     def _count_from_zero(self) -> None:
         self.use(next(iter(self._scope.tally.totals)), 0)
 
-    def _extended(self, answer: Answer, ttl: float) -> None:
+    def _extended(self, answer: Answer) -> None:
         if answer.status != "extended":
             raise Refused("the hold was not extended", answer)
         self._scope.heard("extend", answer)
-        self._scope.still_working(ttl)
 
     def _check_settled(self, failure: BaseException | None) -> None:
         if not (answer := self.settlement):
@@ -102,12 +95,12 @@ class Reservation(_Hold[Answer]):
     """An open hold, which extends itself and reports what `use` adds up.
 
     Without `use`, a block that succeeded is billed the whole hold, and one that raised nothing.
-    A block that counts is stopped if it is in a generator that nobody reads any more.
+    In a generator that is dropped, the block ends when the collector closes it.
     """
 
     def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
-        self._extended(self._calls.extend(self._scope.workspace, self.key, ttl), ttl)
+        self._extended(self._calls.extend(self._scope.workspace, self.key, ttl))
 
 
 class AsyncReservation(_Hold[Awaited]):
@@ -115,4 +108,4 @@ class AsyncReservation(_Hold[Awaited]):
 
     async def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
-        self._extended(await self._calls.extend(self._scope.workspace, self.key, ttl), ttl)
+        self._extended(await self._calls.extend(self._scope.workspace, self.key, ttl))

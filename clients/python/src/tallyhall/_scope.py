@@ -16,16 +16,12 @@ from typing import Any
 from tallyhall._answers import UNDECIDED, Amounts, Answer, Bill, Refused, Usage
 from tallyhall._call import Call
 from tallyhall._calls import BUILD
-from tallyhall._generators import enclosing_generator
+from tallyhall._generators import collect_if_quiet, is_in_generator
 from tallyhall._resending import Resender, Steps
 from tallyhall._runner import Send, background
 from tallyhall._scope_log import DETAILS, ScopeLog
 from tallyhall._tally import Tally, was_released
 
-# A generator that nobody reads for this long, or a time to live, is stopped.
-UNREAD_SECONDS = 60.0
-# It gets as long as a model may need if its usage may be yet to come, or its chunks cannot be seen.
-SILENT_SECONDS = 900.0
 # A kill may lose a second of work, of which some is slack for a copy, a late timer and the way.
 REPORT_SECONDS = 0.7
 LOG = logging.getLogger("tallyhall")
@@ -36,7 +32,6 @@ _MIN_EXTENSION_SECONDS = 0.25
 _MAX_CONFIRMATIONS = 3
 _RESEND_PAUSE_SECONDS, _RESEND_SECONDS = 1.0, 3_600.0
 
-# Abandoned work that has been billed is not here, so that it can be collected.
 unsettled: set["Scope"] = set()
 _following_up: set["Scope"] = set()
 
@@ -56,15 +51,15 @@ class Scope:
         self.unbilled: list[Bill] = []
         # The bills that are being resent, as they were logged.
         self.delayed: list[Bill] = []
-        self.needs_loop = self.is_stopped = self._is_kept = self._is_gone = False
+        self.needs_loop = self._is_kept = self._is_gone = False
         self._reserve, self._ttl = reserve, float(reserve.body["ttl_ms"]) / 1000
         # A silent node must leave time to ask another before the hold expires.
         self._extension_seconds = max(self._ttl / 3, _MIN_EXTENSION_SECONDS)
-        self._generator = enclosing_generator()
+        self.may_be_dropped = is_in_generator()
         # Asks whether a reserve in doubt made a hold.
         self._follow_up: Call | None = reserve
         self._reported = self.tally.totals
-        self._extend_at = self._ran_at = self._kept_until = 0.0
+        self._extend_at = self._ran_at = 0.0
         # When the newest running report or extension left, until it ends.
         self._asked_at: float | None = None
         # Whether the last look would have extended the hold, but for that call.
@@ -89,11 +84,9 @@ class Scope:
         self.tally.covered, self.usage, self._extend_at = None, answer.usage, sent + self._ttl / 3
         self.still_working()
 
-    def still_working(self, seconds: float = 0) -> None:
-        """The work is not abandoned, nor will it be within these seconds."""
+    def still_working(self) -> None:
         with self.lock:
             self._ran_at = time.monotonic()
-            self._kept_until = max(self._kept_until, self._ran_at + max(seconds, self._ttl))
             if not self._is_kept:
                 unsettled.add(self)
                 look_at = min(self._ran_at + REPORT_SECONDS, self._extend_at)
@@ -104,7 +97,6 @@ class Scope:
         with self.lock:
             self.tally.end(succeeded=succeeded)
             unsettled.add(self)
-            self._generator = None
             if len(_following_up) >= _MAX_FOLLOW_UPS:
                 self._follow_up = None
             elif self._follow_up:
@@ -166,37 +158,25 @@ class Scope:
                 _following_up.discard(self)
 
     def _keep(self, look_at: float) -> Steps[None]:
-        """Reports and extends until the work ends or is abandoned."""
+        """Reports and extends until the work ends."""
         tally = self.tally
         while not tally.has_ended:
             yield look_at - time.monotonic()
             if tally.has_ended:
                 break
             now = time.monotonic()
+            if self.may_be_dropped:
+                collect_if_quiet(now - self._ran_at)
             with self.lock:
-                self.is_stopped = self.is_stopped or self._is_abandoned(now)
-                has_news = tally.totals != self._reported
-                bills = self.is_stopped or (has_news and tally.bills_at_once())
+                bills = tally.totals != self._reported and tally.bills_at_once()
                 if not bills:
                     self._report_or_extend(now)
             if bills:
                 yield from self._resend()
-                with self.lock:
-                    self._is_kept = not self.is_stopped or self._ran_at > now
-                    self._extend_at = math.inf
-                    if not self._is_kept:
-                        return self._leave_if_settled()
+                self._extend_at = math.inf
             extend_at = self._extend_at if self._extend_at > now else now + self._ttl / 3
             look_at = min(now + REPORT_SECONDS, extend_at)
         yield from self._extend_until_settled()
-
-    def _is_abandoned(self, now: float) -> bool:
-        if not (self.tally.counts and self._generator and self._generator.is_unread()):
-            self._ran_at = now
-            return False
-        may_be_alive = self._generator.hides_its_chunks() or not any(self.tally.totals.values())
-        patience = SILENT_SECONDS if may_be_alive else UNREAD_SECONDS
-        return now >= max(self._kept_until, self._ran_at + max(patience, self._ttl))
 
     def _extend_until_settled(self) -> Steps[None]:
         """The final report may wait at a silent node for longer than the hold has left."""
