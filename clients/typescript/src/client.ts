@@ -1,11 +1,14 @@
+import { checkedAmounts } from "./amounts.js";
 import type { Amounts } from "./answers.js";
 import { Calls } from "./calls.js";
+import { settleKept } from "./kept-bill.js";
 import type { ClientOptions, ScopeOptions } from "./options.js";
 import { flatten } from "./request.js";
 import { Resender } from "./resender.js";
-import { RefusedError, type Work } from "./reservation.js";
-import { Scope } from "./scope.js";
+import { RefusedError, type Settled, type Work } from "./reservation.js";
+import { type Fallback, Scope } from "./scope.js";
 import { RECORD_PREFIX } from "./scope-log.js";
+import { Spool } from "./spool.js";
 import { UnbilledError, unsettled } from "./unbilled.js";
 
 const GRACE_MS = 2_000;
@@ -14,6 +17,7 @@ const GRACE_MS = 2_000;
 export class Client extends Calls {
   /** Used by reservations, which must still settle after `close`. */
   readonly #resender: Resender;
+  readonly #spool?: Spool;
   #closed = false;
 
   /** @param urls one or more nodes */
@@ -24,6 +28,7 @@ export class Client extends Calls {
       return resender.send(call);
     });
     this.#resender = resender;
+    this.#spool = options.unchecked && new Spool(resender, options.unchecked);
   }
 
   /**
@@ -42,7 +47,7 @@ export class Client extends Calls {
     if (typeof options !== "object" || typeof work !== "function") {
       throw new TypeError("withReservation takes a workspace, amounts, options and the work");
     }
-    const { signal, ...rest } = flatten(options);
+    const { signal, uncheckedAfterMs, ...rest } = flatten(options);
     signal?.throwIfAborted();
     const { key = "" } = rest;
     const refuse = (message: string) => {
@@ -54,7 +59,35 @@ export class Client extends Calls {
     if ("owner" in rest && rest.owner) {
       refuse("a scope takes no owner, since it never resumes a hold; give each try a new key");
     }
-    return new Scope(this.#resender, workspace, amounts, rest).run(amounts, work, signal);
+    const fallback =
+      uncheckedAfterMs === undefined
+        ? undefined
+        : this.#fallback(uncheckedAfterMs, amounts, rest.key);
+    return new Scope(this.#resender, workspace, amounts, rest, fallback).run(amounts, work, signal);
+  }
+
+  #fallback(waitMs: number, amounts: Amounts, key?: string): Fallback {
+    const spool = this.#spool;
+    if (!Number.isFinite(waitMs) || waitMs <= 0) {
+      throw new RangeError("uncheckedAfterMs must be a positive number");
+    }
+    if (!spool) {
+      throw new TypeError("uncheckedAfterMs needs a client that was given unchecked");
+    }
+    if (key !== undefined) {
+      throw new TypeError("a scope with a key of yours cannot run unchecked: two tries might run");
+    }
+    const meters = Object.keys(checkedAmounts("amounts", amounts));
+    if (!meters.some((meter) => Object.hasOwn(spool.allowance.atMost, meter))) {
+      throw new RangeError("atMost must name one of the meters of a scope that may run unchecked");
+    }
+    return { spool, waitMs };
+  }
+
+  /** Bills what a spool was given, once however often it is called. Keep it unless `committed`. */
+  async settle(bill: string): Promise<Settled> {
+    this.#checkNotClosed();
+    return settleKept(this.#resender, bill);
   }
 
   /** A `withReservation` that counts from zero: it bills only what `use` adds up. */
@@ -94,6 +127,7 @@ export class Client extends Calls {
       await new Promise((resolve) => setTimeout(resolve, 5));
     }
     await Promise.all(scopes.map((scope) => scope.settle(true)));
+    await this.#spool?.close(GRACE_MS);
     const bills = scopes.flatMap((scope) => scope.unbilled);
     if (bills.length > 0) {
       throw new UnbilledError(bills);

@@ -1,4 +1,4 @@
-/** The client for Tallyhall. It resends safely by itself, and fails closed. */
+/** The client for Tallyhall. It resends safely by itself, and fails closed by default. */
 export type * from "./answers.js";
 export { Client } from "./client.js";
 export type * from "./options.js";

@@ -13,6 +13,15 @@ export interface ClientOptions {
    * write that it has sent ends `unknown` rather than `busy`, `moving` or refused.
    */
   fetch?: typeof fetch;
+  /** Lets the scopes that have `uncheckedAfterMs` run while no decision comes. */
+  unchecked?: UncheckedOptions;
+}
+
+export interface UncheckedOptions {
+  /** Caps the work in this process that no limit has checked and that is not billed yet. */
+  atMost: Amounts;
+  /** Keeps their bills: a folder, or a function that takes each for `settle`, and is awaited. */
+  spool: string | ((bill: string) => unknown);
 }
 
 export interface DecisionOptions {
@@ -64,6 +73,8 @@ export interface ReserveOptions extends ChargeOptions {
 export interface ScopeOptions extends Omit<ReserveOptions, "finishOnly" | "owner"> {
   /** If it aborts before the work starts, its reason is thrown. Any hold is released. */
   signal?: AbortSignal;
+  /** The work may run without a decision once it has waited this long. It takes no `key` then. */
+  uncheckedAfterMs?: number;
 }
 
 export interface UsageOptions {

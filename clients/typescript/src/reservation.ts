@@ -23,7 +23,9 @@ export class RefusedError extends Error {
 export interface Reservation {
   readonly key: string;
   readonly expiresAt: Date;
-  /** Aborts when the work must stop, because it was silent for too long. Pass it to `fetch`. */
+  /** Whether the work runs without a decision. Its bill is then under `recordKey(key)`. */
+  readonly unchecked: boolean;
+  /** Aborts when the work must stop, because it has no room or was silent too long. Pass it to `fetch`. */
   readonly signal: AbortSignal;
   /** Names the period of the last bill: the hold's admission, unless the work outlasted it. */
   readonly decidedAt: Date;

@@ -1,5 +1,7 @@
+import { amountOf, beyond, exceeds, mapAmounts } from "./amounts.js";
 import type { Amounts, Decision, Extension, Rejected, Usage } from "./answers.js";
 import { Calls } from "./calls.js";
+import type { KeptBill } from "./kept-bill.js";
 import type { ReserveOptions } from "./options.js";
 import { type AnyAnswer, isBilled, isUndecided, undecided } from "./replies.js";
 import { type Call, flatten, newKey } from "./request.js";
@@ -8,7 +10,8 @@ import type { Resender } from "./resender.js";
 import { RefusedError, type Reservation, type Settled, type Work } from "./reservation.js";
 import { unlessAborted, unrefTimer } from "./runtime.js";
 import { detailsOf, ScopeLog } from "./scope-log.js";
-import { beyond, recordKey, Tally, wasReleased, withoutMeter } from "./tally.js";
+import type { Spool } from "./spool.js";
+import { recordKey, Tally, wasReleased, withoutMeter } from "./tally.js";
 import { type Bill, logUnbilled, sumOf, unsettled } from "./unbilled.js";
 
 /**
@@ -23,6 +26,17 @@ const MAX_FOLLOW_UPS = 10_000;
 /** If these are all slow, the time to live is shorter than a round trip. */
 const MAX_CONFIRMATIONS = 3;
 
+/** With a spool, totals go there if the cluster has not confirmed them so soon after they were sent. */
+const GUARD_MS = 200;
+/** The spool takes over a final report that has had no answer for this long. */
+const SPOOLED_BILL_MS = 1_000;
+
+/** The work may start unchecked after that wait. */
+export interface Fallback {
+  spool: Spool;
+  waitMs: number;
+}
+
 /** The scopes that have yet to learn whether their reserve made a hold. */
 const followingUp = new Set<Scope>();
 
@@ -34,6 +48,15 @@ export class Scope implements Reservation {
   /** The bills that are being resent, as they were logged. */
   delayed?: Bill[];
   unbilled: Bill[] = [];
+  unchecked = false;
+  readonly #fallback?: Fallback;
+  /** What the work may use. */
+  #room: Amounts;
+  /** The totals in the spool, until the cluster has them. */
+  #spooled?: Amounts;
+  #isSpooled = false;
+  #recordKey?: string;
+  #isAbandoned = false;
   readonly #log: ScopeLog;
   readonly #tally: Tally;
   readonly #options: ReserveOptions;
@@ -54,6 +77,7 @@ export class Scope implements Reservation {
     workspace: string,
     amounts: Amounts,
     options: ReserveOptions,
+    fallback?: Fallback,
   ) {
     const { firstSentAt = new Date(), ttlMs = 60_000 } = options;
     // The cluster bills a hold's highest total, so no other scope may ever get this one.
@@ -64,6 +88,8 @@ export class Scope implements Reservation {
     this.#log = new ScopeLog(workspace, this.key, flatten(Object(amounts)), detailsOf(options));
     this.#tally = new Tally(this.#log);
     this.#reported = this.#tally.totals;
+    this.#room = this.#log.reserved;
+    this.#fallback = fallback;
   }
 
   get signal(): AbortSignal {
@@ -101,12 +127,29 @@ export class Scope implements Reservation {
     }
     [this.#tally.totals, this.#tally.counts] = [{ ...totals, [meter]: total }, true];
     this.#stillWorking();
+    this.#makeRoom(this.#tally.totals);
     this.signal.throwIfAborted();
   }
 
+  /** Unchecked work beyond its amounts takes more of the cap, or is stopped. */
+  #makeRoom(need: Amounts): void {
+    if (this.unchecked && exceeds(need, this.#room)) {
+      const more = beyond(need, this.#room);
+      if (this.#fallback?.spool.allowance.take(this.key, more)) {
+        this.#room = mapAmounts(this.#room, (n, meter) => n + amountOf(more, meter));
+      } else {
+        const why = "the cluster is away, and this process may do no more unchecked work";
+        this.#stop.abort(
+          new RefusedError("the work must stop", { ...undecided("busy", why), key: this.key }),
+        );
+      }
+    }
+  }
+
   async extend(ttlMs: number): Promise<void> {
-    const answer = await this.#calls().extend(this.#log.workspace, this.key, ttlMs);
-    if (answer.status !== "extended") {
+    const answer =
+      !this.unchecked && (await this.#calls().extend(this.#log.workspace, this.key, ttlMs));
+    if (answer && answer.status !== "extended") {
       throw new RefusedError("the hold was not extended", answer);
     }
     this.#stillWorking(ttlMs);
@@ -116,7 +159,7 @@ export class Scope implements Reservation {
     const reserving = this.#reserve(amounts);
     try {
       const reserved = await unlessAborted(reserving, signal);
-      if (!isOpen(reserved)) {
+      if (!isOpen(reserved) && !(isUndecided(reserved) && (await this.#startUnchecked()))) {
         const problem = reserved.allowed ? "the hold has already ended" : "nothing was reserved";
         throw new RefusedError(problem, reserved);
       }
@@ -134,7 +177,7 @@ export class Scope implements Reservation {
       throw failure;
     }
     await this.#end(true);
-    if (!isBilled(this.settlement)) {
+    if (!isBilled(this.settlement) && !this.#isSpooled) {
       throw new RefusedError("the hold was not settled", this.settlement as Settled);
     }
     return result;
@@ -154,6 +197,10 @@ export class Scope implements Reservation {
       tally.covered = isOpen(answer) ? undefined : tally.totals;
     }
     for (const counted = tally.totals; tally.isDue(counted); ) {
+      if (this.#fallback && tally.bill(tally.nextTotals()).call === "report") {
+        await this.#billOrSpool(this.#fallback.spool);
+        continue;
+      }
       const [totals, answer] = await this.#makeBill();
       if (tally.isDue(totals)) {
         if (isUndecided(answer) && !isLastTry) {
@@ -171,15 +218,92 @@ export class Scope implements Reservation {
 
   /** Logs all that is counted and not known to be billed. */
   giveUp(why: string): void {
-    for (const { key } of this.#tally.due()) {
-      this.#conclude(this.#tally.nextTotals(), { ...undecided("unknown", why), key });
+    for (const { call, key } of this.#tally.due()) {
+      if (this.#fallback && call === "report") {
+        void this.#leaveToSpool(this.#fallback.spool, this.#tally.totals);
+      } else {
+        this.#conclude(this.#tally.nextTotals(), { ...undecided("unknown", why), key });
+      }
     }
+  }
+
+  async #startUnchecked(): Promise<boolean> {
+    const { spool } = this.#fallback ?? {};
+    if (!spool || spool.denials.isClosed(this.#log.workspace, this.#log.details)) {
+      return false;
+    }
+    this.#recordKey = await recordKey(this.key);
+    this.unchecked = spool.allowance.take(this.key, this.#room);
+    if (this.unchecked) {
+      [this.#extendAt, this.#log.admittedAt] = [Number.POSITIVE_INFINITY, new Date()];
+    }
+    return this.unchecked;
+  }
+
+  async #billOrSpool(spool: Spool): Promise<void> {
+    const [totals, bill] = this.#tally.beginBill();
+    if (!this.unchecked) {
+      const guard = this.#guard(totals);
+      const answer = await this.#send(bill, this.#calls(SPOOLED_BILL_MS));
+      clearTimeout(guard);
+      if (isBilled(answer) && this.#tally.isDue(totals)) {
+        this.#conclude(totals, answer);
+        spool.drop(this.key);
+        spool.allowance.giveBack(this.key);
+      }
+    }
+    if (this.#tally.isDue(totals)) {
+      await this.#leaveToSpool(spool, this.#tally.totals);
+    }
+  }
+
+  #leaveToSpool(spool: Spool, totals: Amounts): Promise<void> {
+    let bill = this.#tally.bill(totals);
+    if (this.unchecked) {
+      spool.allowance.resize(this.key, totals);
+      bill = { ...bill, call: "record", key: `${this.#recordKey}` };
+    }
+    if (sumOf(totals) > 0) {
+      this.#log.lines.set(bill.key, this.#log.unanswered(bill));
+    }
+    [this.#tally.covered, this.#isSpooled, this.#spooled] = [totals, true, undefined];
+    const message = "the spool has the bill, and will settle it";
+    this.settlement = { ...undecided("unknown", message), key: bill.key };
+    return spool.takeOver(this.#kept(totals));
+  }
+
+  #guard(totals: Amounts): ReturnType<typeof setTimeout> | undefined {
+    return this.#fallback && unrefTimer(() => this.#keepUnlessSafe(totals), GUARD_MS);
+  }
+
+  #keepUnlessSafe(totals: Amounts): void {
+    if (!this.#tally.isSafe(totals) && exceeds(this.#tally.totals, this.#spooled ?? {})) {
+      this.#spooled = this.#tally.totals;
+      void this.#fallback?.spool.keep(this.#kept(this.#spooled));
+    }
+  }
+
+  #kept(amounts: Amounts): KeptBill {
+    const { workspace, key, details } = this.#log;
+    const began_at = (this.#options.firstSentAt as Date).toISOString();
+    return {
+      workspace,
+      key,
+      amounts,
+      began_at,
+      unchecked: this.unchecked || this.#tally.releases,
+      ...details,
+    };
   }
 
   async #reserve(amounts: Amounts): Promise<Decision> {
     unsettled.add(this);
     let sentAt = performance.now();
-    let answer = await this.#calls().reserve(this.#log.workspace, amounts, this.#options);
+    let answer = await this.#calls(this.#fallback?.waitMs).reserve(
+      this.#log.workspace,
+      amounts,
+      this.#options,
+    );
     this.usage = answer.usage;
     // The hold may have expired while its answer was on the way.
     const isLate = () => performance.now() - sentAt >= (this.#ttlMs * 2) / 3;
@@ -246,14 +370,17 @@ export class Scope implements Reservation {
   /** Reports and extends. Abandoned work keeps no timer, so that it can be collected. */
   async #look(): Promise<void> {
     const [{ counts, totals }, now] = [this.#tally, performance.now()];
-    if (this.signal.aborted || (counts && now >= this.#idleAt)) {
+    this.#isAbandoned ||= counts && now >= this.#idleAt;
+    if (this.#isAbandoned) {
       [this.#timer, this.#extendAt] = [undefined, Number.POSITIVE_INFINITY];
       const message = "it counted nothing for too long; all that it counted is billed";
       const answer = { status: "expired", message, key: this.key } as Extension;
       this.#stop.abort(new RefusedError("the work must stop", answer));
       return this.#settleOrResend();
     }
-    if (sumOf(beyond(totals, this.#reported)) === 0 || !this.#tally.billsAtOnce()) {
+    if (this.unchecked) {
+      this.#keepUnlessSafe(totals);
+    } else if (sumOf(beyond(totals, this.#reported)) === 0 || !this.#tally.billsAtOnce()) {
       void this.#reportOrExtend(totals, now);
     } else if (!this.delayed) {
       this.#extendAt = Number.POSITIVE_INFINITY;
@@ -275,6 +402,7 @@ export class Scope implements Reservation {
       return;
     }
     [this.#askedAt, this.#tally.sent] = [now, totals];
+    this.#guard(totals);
     const isWanted = () => this.#askedAt === now && !this.#tally.hasEnded;
     const calls = this.#calls(this.#extensionMs, isWanted);
     const ask = () => (hasNews ? this.#report(totals, calls) : this.#extend(calls));
@@ -303,12 +431,18 @@ export class Scope implements Reservation {
   /** Every call of the scope passes here. None takes longer than `withinMs`. */
   #calls(withinMs?: number, isWanted?: () => boolean): Calls {
     const ask = async (call: Call): Promise<AnyAnswer> => {
-      const first = await this.resender.send(call, withinMs, isWanted);
+      const first = await (withinMs && !isWanted
+        ? this.resender.sendWithin(call, withinMs)
+        : this.resender.send(call, withinMs, isWanted));
       // Only the reserve admits work, so an unseen copy of a later call hides nothing.
       const answer =
         call.op === "reserve" && !followingUp.has(this) ? first : (first.cause ?? first);
       this.#log.heard(call, answer as Decision);
       this.#tally.heard(answer as Decision);
+      if (this.#spooled && this.#tally.isSafe(this.#spooled)) {
+        this.#fallback?.spool.drop(this.key);
+        this.#spooled = undefined;
+      }
       const capped = answer.status === "no_limit" && withoutMeter(call, answer as Rejected);
       return capped ? ask(capped) : answer;
     };
@@ -324,15 +458,18 @@ export class Scope implements Reservation {
     return calls.report(this.#log.workspace, this.key, totals, options);
   }
 
-  #send({ call, workspace, key, amounts, firstSentAt }: Bill): Promise<Settled> {
+  #send(
+    { call, workspace, key, amounts, firstSentAt }: Bill,
+    calls = this.#calls(),
+  ): Promise<Settled> {
     const { includeUsage } = this.#options;
     const options = { includeUsage, firstSentAt: new Date(firstSentAt) };
     if (this.#tally.releases) {
-      return this.#calls().release(workspace, key, options);
+      return calls.release(workspace, key, options);
     }
     return call === "record"
-      ? this.#calls().record(workspace, amounts, { ...options, ...this.#log.details, key })
-      : this.#calls().report(workspace, key, amounts, { ...options, final: true });
+      ? calls.record(workspace, amounts, { ...options, ...this.#log.details, key })
+      : calls.report(workspace, key, amounts, { ...options, final: true });
   }
 
   /** A restore may yet bring back a hold that is gone, so each try asks the hold first. */

@@ -1,3 +1,4 @@
+import { beyond, exceeds, highest, mapAmounts } from "./amounts.js";
 import type { Amounts, Decision, Extension, Rejected } from "./answers.js";
 import { isBilled } from "./replies.js";
 import type { Call } from "./request.js";
@@ -6,7 +7,7 @@ import { billedBy, RECORD_PREFIX, type ScopeLog } from "./scope-log.js";
 import { type Bill, sumOf } from "./unbilled.js";
 
 /** The cluster may forget a key a day after its hold ends, and a bill is resent for an hour. */
-const KEY_MS = 23 * 3_600_000;
+export const KEY_MS = 23 * 3_600_000;
 
 /** The key under which work is recorded if the hold of `key` was released or is missing. */
 export async function recordKey(key: string): Promise<string> {
@@ -56,6 +57,11 @@ export class Tally {
 
   isDue(totals = this.totals): boolean {
     return !this.covered || sumOf(beyond(totals, this.covered)) > 0;
+  }
+
+  /** Whether these totals would be billed even if the process were killed. */
+  isSafe(totals: Amounts): boolean {
+    return !exceeds(totals, highest(this.covered ?? mapAmounts(totals, () => 0), this.#stored));
   }
 
   /** Whether new work needs a bill, since a running report could not keep it safe. */
@@ -159,21 +165,4 @@ export function withoutMeter(call: Call, { meter = "" }: Rejected): Call | undef
   const amounts = call.op === "report" ? { ...others, [meter]: 0 } : others;
   const isWorthSending = call.op !== "reserve" && left !== amounts[meter] && sumOf(others) > 0;
   return isWorthSending ? { ...call, body: { ...call.body, amounts } } : undefined;
-}
-
-export function beyond(totals: Amounts, known: Amounts): Amounts {
-  return mapAmounts(totals, (n, meter) => Math.max(0, n - amountOf(known, meter)));
-}
-
-function highest(totals: Amounts, others: Amounts): Amounts {
-  return mapAmounts(totals, (n, meter) => Math.max(n, amountOf(others, meter)));
-}
-
-/** A meter may be called `constructor`, which every object inherits. */
-function amountOf(amounts: Amounts, meter: string): number {
-  return Number(amounts[meter]) || 0;
-}
-
-function mapAmounts(amounts: Amounts, change: (amount: number, meter: string) => number): Amounts {
-  return Object.fromEntries(Object.entries(amounts).map(([meter, n]) => [meter, change(n, meter)]));
 }

@@ -1,4 +1,4 @@
-"""The client for Tallyhall. It resends safely by itself, and fails closed."""
+"""The client for Tallyhall. It resends safely by itself, and fails closed by default."""
 
 from tallyhall._answers import (
     Amounts,
@@ -24,6 +24,7 @@ from tallyhall._blocking import Client
 from tallyhall._calls import subject_key
 from tallyhall._reservations import AsyncReservation, Reservation
 from tallyhall._tally import record_key
+from tallyhall._unchecked import Unchecked
 
 __all__ = [
     "Amounts",
@@ -45,6 +46,7 @@ __all__ = [
     "Status",
     "SubjectUsage",
     "Unbilled",
+    "Unchecked",
     "Usage",
     "WorkspaceSettings",
     "record_key",

@@ -18,6 +18,7 @@ Status = Literal[
     "taken_back",
 ]  # fmt: skip
 
+MAX_AMOUNT = 2**53 - 1
 UNDECIDED = {"moving", "busy", "unknown"}
 _SUCCESSES = {
     "ok", "allowed", "committed", "released", "extended", "found", "granted", "reported",
@@ -264,6 +265,16 @@ _FIELDS: dict[type, set[str]] = {
     for kind in (Answer, Plan, WorkspaceSettings, *_LISTS.values())
 }
 _DEFAULTS = vars(Answer("ok"))
+
+
+def check_amounts(name: str, amounts: Amounts) -> None:
+    """For amounts that the client itself works with. A node checks the others."""
+    if not isinstance(amounts, Mapping):
+        raise TypeError(f"{name} must map names to whole numbers, not {amounts!r}")
+    for meter, amount in amounts.items():
+        if not (isinstance(meter, str) and type(amount) is int and 0 <= amount <= MAX_AMOUNT):
+            rule = f"must be a whole number from 0 to {MAX_AMOUNT}"
+            raise ValueError(f"{name}.{meter} {rule}, not {amount!r}")
 
 
 def parse_answer(body: dict[str, Any], key: str | None) -> Answer:

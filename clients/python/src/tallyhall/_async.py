@@ -9,7 +9,7 @@ from typing import Self
 
 import httpx
 
-from tallyhall import _exit
+from tallyhall import _exit, _kept_bill
 from tallyhall._answers import Amounts, Answer, Labels
 from tallyhall._base import BaseClient, has_proxy, unbilled_noted_on
 from tallyhall._batching.batcher import Batcher
@@ -20,6 +20,7 @@ from tallyhall._http.direct_pool import DirectPool
 from tallyhall._resending import Outcome, Steps
 from tallyhall._reservations import AsyncReservation, Awaited
 from tallyhall._scope import Scope
+from tallyhall._unchecked import Unchecked
 
 
 class AsyncClient(BaseClient[Awaited]):
@@ -36,13 +37,19 @@ class AsyncClient(BaseClient[Awaited]):
         token: str | None = None,
         ca: str | os.PathLike[str] | None = None,
         timeout: float = 10,
+        unchecked: Unchecked | None = None,
         transport: httpx.AsyncBaseTransport | None = None,
     ) -> None:
-        super().__init__(urls, token, ca, timeout, has_transport=transport is not None)
+        super().__init__(urls, token, ca, timeout, unchecked, has_transport=transport is not None)
         self._transport = transport
         self._loops: dict[tuple[int, asyncio.AbstractEventLoop], AsyncSender] = {}
         # httpx imports much on first use, which beside busy work would delay the first report.
         httpx.HTTPTransport(verify=self._tls())
+        if unchecked and transport:
+            raise ValueError(
+                "unchecked bills are settled off the event loop, which a transport needs"
+            )
+        self._spool()
 
     @asynccontextmanager
     async def reservation(
@@ -56,10 +63,12 @@ class AsyncClient(BaseClient[Awaited]):
         member: str | None = None,
         labels: Labels | None = None,
         include_usage: bool = False,
+        unchecked_after: float | None = None,
     ) -> AsyncIterator[AsyncReservation]:
         """Holds budget for a block. Raises `Refused` unless the hold is open, or is not settled.
 
-        Of several blocks with one `key`, only one runs.
+        Of several blocks with one `key`, only one runs. With `unchecked_after`, the block may run
+        without a decision once it has waited for that many seconds, as `Unchecked` describes.
         """
         options = {
             "ttl": ttl,
@@ -71,7 +80,7 @@ class AsyncClient(BaseClient[Awaited]):
         }
         # Running reports bypass the event loop, which the work may block. A transport needs it.
         sender = self._sender() if self._transport else self._blocking_sender()
-        scope = self._new_scope(sender.add, workspace, amounts, **options)
+        scope = self._new_scope(sender.add, workspace, amounts, unchecked_after, **options)
         scope.needs_loop = self._transport is not None
         hold = AsyncReservation(self, scope)
         async with self._loop_kept_for(scope) if scope.needs_loop else nullcontext():
@@ -100,6 +109,7 @@ class AsyncClient(BaseClient[Awaited]):
         member: str | None = None,
         labels: Labels | None = None,
         include_usage: bool = False,
+        unchecked_after: float | None = None,
     ) -> AsyncIterator[AsyncReservation]:
         """A `reservation` that counts from zero: it bills only what `use` adds up."""
         async with self.reservation(
@@ -111,9 +121,15 @@ class AsyncClient(BaseClient[Awaited]):
             member=member,
             labels=labels,
             include_usage=include_usage,
+            unchecked_after=unchecked_after,
         ) as hold:
             hold._count_from_zero()
             yield hold
+
+    async def settle(self, bill: str | bytes) -> Answer:
+        """Bills what a spool was given, once however often it is called. Keep it unless true."""
+        self._check_not_closed()
+        return await self._drive(_kept_bill.settle(self._resender, bill))
 
     async def aclose(self) -> None:
         """Takes no more calls, settles the open reservations, and disconnects.
@@ -124,6 +140,7 @@ class AsyncClient(BaseClient[Awaited]):
             await self._drive(_exit.let_settle(scopes))
             last_tries = [scope.settle(is_last_try=True) for scope in scopes]
             await asyncio.gather(*(self._drive(steps, is_bounded=True) for steps in last_tries))
+            await self._drive(self._close_spool())
             await self._sender().pool.aclose()
 
     async def __aenter__(self) -> Self:

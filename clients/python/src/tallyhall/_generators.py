@@ -15,7 +15,7 @@ from tallyhall._threads import start_daemon
 
 # Quiet work that may have been dropped is looked for this often, which decides nothing.
 COLLECT_SECONDS = 60.0
-# A large heap makes it rarer, so that the program is paused for no more than this share of its time.
+# A large heap makes it rarer, so that the program is paused for at most this share of its time.
 _MAX_SHARE_PAUSED = 0.01
 _IS_GENERATOR = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 

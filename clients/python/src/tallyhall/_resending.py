@@ -33,6 +33,7 @@ class Resender:
         if not timeout > 0:
             raise ValueError("timeout must be a positive number of seconds")
         self.timeout = timeout
+        self.listener: Callable[[Call, Answer], None] | None = None
 
     def steps(
         self, call: Call, at_most: float = math.inf, is_wanted: Callable[[], bool] | None = None
@@ -40,13 +41,16 @@ class Resender:
         """A call is resent for `at_most` seconds, and only while it `is_wanted`.
 
         Such a call keeps a hold open. Repeats do no harm, so an overdue attempt at it is copied.
+        A reserve that is given a time is left in doubt, since its scope goes on without it.
         """
         if call.segments and (problem := call.problem()):
             return Answer("invalid", call.key, problem)
         answer = yield from _resend(call, min(self.timeout, at_most), is_wanted, in_doubt=False)
-        if answer.status == "unknown" and call.op in ("charge", "reserve"):
+        if answer.status == "unknown" and call.op in ("charge", "reserve") and at_most == math.inf:
             seconds = min(self.timeout, _FINISH_SECONDS)
             answer = yield from _resend(call.finish_only(), seconds, None, in_doubt=True)
+        if self.listener:
+            self.listener(call, answer)
         return answer
 
 

@@ -7,14 +7,12 @@ from datetime import datetime
 from typing import Any, Generic
 
 from tallyhall import _exit
-from tallyhall._answers import Answer, Refused, Usage
+from tallyhall._answers import MAX_AMOUNT, Answer, Refused, Usage
 from tallyhall._calls import Calls, Result
 from tallyhall._scope import REPORT_SECONDS, Scope
 from tallyhall._threads import are_green
 
 Awaited = Coroutine[Any, Any, Answer]
-
-_MAX_AMOUNT = 2**53 - 1
 
 
 class _Hold(Generic[Result]):
@@ -25,6 +23,11 @@ class _Hold(Generic[Result]):
     @property
     def key(self) -> str:
         return self._scope.log.key
+
+    @property
+    def unchecked(self) -> bool:
+        """Whether the work runs without a decision. Its bill is then under `record_key(key)`."""
+        return self._scope.unchecked
 
     @property
     def decided_at(self) -> datetime | None:
@@ -54,7 +57,10 @@ class _Hold(Generic[Result]):
         return self._scope.usage
 
     def use(self, meter: str, amount: int) -> None:
-        """Adds to the bill. The total is reported within a second, in the background."""
+        """Adds to the bill. The total is reported within a second, in the background.
+
+        If the work must stop, it raises `Refused` after adding.
+        """
         scope, tally = self._scope, self._scope.tally
         if scope.pid != os.getpid():
             raise RuntimeError("the reservation belongs to the process that made it")
@@ -65,11 +71,14 @@ class _Hold(Generic[Result]):
         with scope.lock:
             if tally.has_ended:
                 raise RuntimeError("the reservation is already settled")
-            if (total := tally.totals[meter] + amount) > _MAX_AMOUNT:
-                raise ValueError(f"the total used must be at most {_MAX_AMOUNT}, not {total}")
+            if (total := tally.totals[meter] + amount) > MAX_AMOUNT:
+                raise ValueError(f"the total used must be at most {MAX_AMOUNT}, not {total}")
             scope.still_working()
             tally.totals, tally.counts = {**tally.totals, meter: total}, True
+            scope.make_room(tally.totals)
         _exit.after_use(scope, amount)
+        if scope.stop:
+            raise Refused(*scope.stop.args)
         # A green thread that only computes would keep the reports from being sent.
         if are_green() and time.monotonic() > self._yield_at:
             time.sleep(0.001)
@@ -84,7 +93,7 @@ class _Hold(Generic[Result]):
         self._scope.heard("extend", answer)
 
     def _check_settled(self, failure: BaseException | None) -> None:
-        if not (answer := self.settlement):
+        if not (answer := self.settlement) and not self._scope.is_spooled:
             if failure is None and answer is not None:
                 raise Refused("the hold was not settled", answer)
             if failure is not None:
@@ -100,7 +109,8 @@ class Reservation(_Hold[Answer]):
 
     def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
-        self._extended(self._calls.extend(self._scope.workspace, self.key, ttl))
+        if not self.unchecked:
+            self._extended(self._calls.extend(self._scope.workspace, self.key, ttl))
 
 
 class AsyncReservation(_Hold[Awaited]):
@@ -108,4 +118,5 @@ class AsyncReservation(_Hold[Awaited]):
 
     async def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
-        self._extended(await self._calls.extend(self._scope.workspace, self.key, ttl))
+        if not self.unchecked:
+            self._extended(await self._calls.extend(self._scope.workspace, self.key, ttl))

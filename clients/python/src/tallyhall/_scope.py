@@ -10,20 +10,26 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import replace
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Any
 
 from tallyhall._answers import UNDECIDED, Amounts, Answer, Bill, Refused, Usage
 from tallyhall._call import Call
 from tallyhall._calls import BUILD
 from tallyhall._generators import collect_if_quiet, is_in_generator
+from tallyhall._kept_bill import KeptBill
 from tallyhall._resending import Resender, Steps
 from tallyhall._runner import Send, background
 from tallyhall._scope_log import DETAILS, ScopeLog
-from tallyhall._tally import Tally, was_released
+from tallyhall._spool import Spool
+from tallyhall._tally import Tally, beyond, record_key, was_released
 
 # A kill may lose a second of work, of which some is slack for a copy, a late timer and the way.
 REPORT_SECONDS = 0.7
+# With a spool, totals go there if the cluster has not confirmed them so soon after they were sent,
+GUARD_SECONDS = 0.2
+# and the spool takes over a final report that has had no answer for this long.
+SPOOLED_BILL_SECONDS = 1.0
 LOG = logging.getLogger("tallyhall")
 # While this many reserves in doubt are followed up, the hold of a further one is left to expire.
 _MAX_FOLLOW_UPS = 10_000
@@ -37,8 +43,22 @@ _following_up: set["Scope"] = set()
 
 
 class Scope:
-    def __init__(self, resender: Resender, send: Send, reserve: Call):
-        """`send` serves the steps that run in the background."""
+    def __init__(
+        self,
+        resender: Resender,
+        send: Send,
+        reserve: Call,
+        spool: Spool | None = None,
+        wait: float = math.inf,
+    ):
+        """`send` serves the background. With a spool, the work may start unchecked after `wait`."""
+        self._spool, self._wait = spool, wait
+        self.unchecked = self.is_spooled = False
+        # Why the work must stop.
+        self.stop: Refused | None = None
+        # What the work may use, and the totals in the spool.
+        self._room: Amounts = reserve.body["amounts"]
+        self._spooled: Amounts | None = None
         self.resender, self.send, self.pid = resender, send, os.getpid()
         self.workspace, self.key = reserve.body["workspace"], reserve.body["key"]
         details = {name: reserve.body[name] for name in DETAILS if name in reserve.body}
@@ -69,13 +89,15 @@ class Scope:
         """Raises `Refused` unless the hold is open."""
         unsettled.add(self)
         sent = time.monotonic()
-        answer = yield from self._ask(self._reserve)
+        answer = yield from self._ask(self._reserve, self._wait)
         for _ in range(_MAX_CONFIRMATIONS):
             if not _is_open(answer) or time.monotonic() - sent < self._ttl * 2 / 3:
                 break
             # The hold may have expired while its answer was on the way.
             sent = time.monotonic()
             answer = _as_of(answer, (yield from self._ask(self._extension())))
+        if answer.status in UNDECIDED and self._start_unchecked():
+            return self.still_working()
         follows_up = self._follow_up and answer.status == "unknown"
         self._follow_up = self._reserve.finish_only() if follows_up else None
         if not _is_open(answer):
@@ -83,6 +105,24 @@ class Scope:
             raise Refused(problem, answer)
         self.tally.covered, self.usage, self._extend_at = None, answer.usage, sent + self._ttl / 3
         self.still_working()
+
+    def _start_unchecked(self) -> bool:
+        if not (spool := self._spool) or spool.denials.is_closed(self._reserve):
+            return False
+        if self.tally.has_ended or not spool.allowance.take(self.key, self._room):
+            return False
+        self.unchecked, self._follow_up, self._extend_at = True, None, math.inf
+        self.tally.covered, self.log.admitted_at = None, datetime.now(UTC)
+        return True
+
+    def make_room(self, need: Amounts) -> None:
+        """Unchecked work beyond its amounts takes more of the cap, or is stopped."""
+        if self._spool and self.unchecked and any((more := beyond(need, self._room)).values()):
+            if self._spool.allowance.take(self.key, more):
+                self._room = {meter: self._room[meter] + more[meter] for meter in more}
+            else:
+                why = "the cluster is away, and this process may do no more unchecked work"
+                self.stop = Refused("the work must stop", Answer("busy", self.key, why))
 
     def still_working(self) -> None:
         with self.lock:
@@ -123,6 +163,9 @@ class Scope:
             if not bill:
                 self._leave_if_settled()
                 return True
+            if self._spool and bill.call == "report":
+                yield from self._bill_or_spool(self._spool, totals, bill)
+                continue
             answer = yield from self._ask(self._call_for(bill))
             if instead := self._record_instead(totals, answer):
                 totals, record = instead
@@ -134,6 +177,51 @@ class Scope:
                         return False
                     self._conclude(totals, answer)
 
+    def _bill_or_spool(self, spool: Spool, totals: Amounts, bill: Bill) -> Steps[None]:
+        if not self.unchecked:
+            background().start(self._guard(totals, time.monotonic()), self.send, GUARD_SECONDS)
+            answer = yield from self._ask(self._call_for(bill), SPOOLED_BILL_SECONDS)
+            with self.lock:
+                if answer and self.tally.is_due(totals):
+                    self._conclude(totals, answer)
+                    spool.drop(self.key)
+                    spool.allowance.give_back(self.key)
+        with self.lock:
+            if self.tally.is_due(totals):
+                self._leave_to_spool(spool, self.tally.totals)
+
+    def _leave_to_spool(self, spool: Spool, totals: Amounts) -> None:
+        bill = self.tally.bill(totals)
+        if self.unchecked:
+            spool.allowance.resize(self.key, totals)
+            bill = replace(bill, call="record", key=record_key(self.key))
+        spool.take_over(self._kept(totals))
+        if any(totals.values()):
+            self.log.lines[bill.key] = self.log.unanswered(bill)
+        self.tally.covered, self.is_spooled, self._spooled = totals, True, None
+        self.settlement = Answer("unknown", bill.key, "the spool has the bill, and will settle it")
+
+    def _guard(self, totals: Amounts, sent_at: float) -> Steps[None]:
+        yield sent_at + GUARD_SECONDS - time.monotonic()
+        self._keep_unless_safe(totals)
+
+    def _keep_unless_safe(self, totals: Amounts) -> None:
+        with self.lock:
+            if (
+                self._spool
+                and not self.tally.is_safe(totals)
+                and self._spooled != self.tally.totals
+            ):
+                self._spooled = self.tally.totals
+                self._spool.keep(self._kept(self._spooled))
+
+    def _kept(self, totals: Amounts) -> KeptBill:
+        began_at, releases = (
+            self._reserve.body["first_sent_at"],
+            self.unchecked or self.tally.releases,
+        )
+        return KeptBill(self.workspace, self.key, totals, began_at, releases, **self.log.details)
+
     def due(self) -> list[Bill]:
         with self.lock:
             return self.tally.due()
@@ -142,7 +230,10 @@ class Scope:
         """Logs all that is counted and not known to be billed."""
         with self.lock:
             for bill in self.due():
-                self._conclude(self.tally.next_totals(), Answer("unknown", bill.key, why))
+                if self._spool and bill.call == "report":
+                    self._leave_to_spool(self._spool, self.tally.totals)
+                else:
+                    self._conclude(self.tally.next_totals(), Answer("unknown", bill.key, why))
             self._follow_up = None
             self._leave_if_settled()
 
@@ -150,6 +241,9 @@ class Scope:
         with self.lock:
             self.log.heard(op, answer)
             self.tally.heard(answer)
+            if self._spool and self._spooled and self.tally.is_safe(self._spooled):
+                self._spool.drop(self.key)
+                self._spooled = None
 
     def _leave_if_settled(self) -> None:
         with self.lock:
@@ -168,8 +262,12 @@ class Scope:
             if self.may_be_dropped:
                 collect_if_quiet(now - self._ran_at)
             with self.lock:
-                bills = tally.totals != self._reported and tally.bills_at_once()
-                if not bills:
+                bills = (
+                    not self.unchecked and tally.totals != self._reported and tally.bills_at_once()
+                )
+                if self.unchecked:
+                    self._keep_unless_safe(tally.totals)
+                elif not bills:
                     self._report_or_extend(now)
             if bills:
                 yield from self._resend()
@@ -202,6 +300,8 @@ class Scope:
         if is_needed:
             self._asked_at, tally.sent = now, tally.totals
             background().start(self._keep_open(tally.totals, now), self.send)
+            if self._spool:
+                background().start(self._guard(tally.totals, now), self.send)
 
     def _keep_open(self, totals: Amounts, now: float) -> Steps[None]:
         def is_wanted() -> bool:

@@ -10,7 +10,7 @@ from tallyhall._answers import Amounts, Answer, Bill
 from tallyhall._scope_log import RECORD_PREFIX, ScopeLog, billed_by
 
 # The cluster may forget a key a day after its hold ends, and a bill is resent for an hour.
-_KEY_SECONDS = 23 * 3_600
+KEY_SECONDS = 23 * 3_600
 
 
 def record_key(key: str) -> str:
@@ -55,7 +55,11 @@ class Tally:
         self.has_ended = True
 
     def is_due(self, totals: Amounts) -> bool:
-        return self.covered is None or any(_beyond(totals, self.covered).values())
+        return self.covered is None or any(beyond(totals, self.covered).values())
+
+    def is_safe(self, totals: Amounts) -> bool:
+        """Whether these totals would be billed even if the process were killed."""
+        return not any(beyond(totals, _highest(self._stored, self.covered or {})).values())
 
     def bills_at_once(self) -> bool:
         """Whether new work needs a bill, since a running report could not keep it safe."""
@@ -65,15 +69,15 @@ class Tally:
         """Those of the next bill. It leaves an old key, unless a report on that is in doubt."""
         if self._key_is_old() and not (self._next_record_key or self._pinned):
             known = _highest(self._stored, self.covered or {})
-            is_in_doubt = any(_beyond(self.sent, known).values())
-            if not is_in_doubt and any(_beyond(self.totals, known).values()):
+            is_in_doubt = any(beyond(self.sent, known).values())
+            if not is_in_doubt and any(beyond(self.totals, known).values()):
                 self.covered, self._next_record_key, self._first_sent_at = known, _new_key(), ""
         return self._pinned or self.totals
 
     def due(self) -> list[Bill]:
         if not self.is_due(totals := self.next_totals()):
             return []
-        bill, rest = self.bill(totals), _beyond(self.totals, totals)
+        bill, rest = self.bill(totals), beyond(self.totals, totals)
         if not any(rest.values()):
             return [bill]
         return [bill, replace(bill, call="record", key=self._key_after_pinned, amounts=rest)]
@@ -103,14 +107,14 @@ class Tally:
             self._first_sent_at = at.isoformat()
         report = Bill("report", log.workspace, log.key, totals, self._first_sent_at, **log.details)
         if self._next_record_key and self.covered:
-            rest = _beyond(totals, self.covered)
+            rest = beyond(totals, self.covered)
             return replace(report, call="record", key=self._next_record_key, amounts=rest)
         return report
 
     def conclude(self, totals: Amounts, answer: Answer) -> Bill | None:
         """Gives the bill for whatever was not billed."""
         bill, self.covered = self.bill(totals), totals
-        rest = {m: n for m, n in _beyond(bill.amounts, billed_by(answer)).items() if n}
+        rest = {m: n for m, n in beyond(bill.amounts, billed_by(answer)).items() if n}
         if answer and answer.key != self._log.key:
             bill = replace(bill, call="record", key=_new_key(), amounts=rest)
         if self._pinned or self._next_record_key:
@@ -120,7 +124,7 @@ class Tally:
 
     def _key_is_old(self) -> bool:
         """By the wall clock, which also runs while the machine is suspended."""
-        return self.counts and time.time() - self._seen_open_at > _KEY_SECONDS
+        return self.counts and time.time() - self._seen_open_at > KEY_SECONDS
 
 
 def _new_key() -> str:
@@ -131,5 +135,5 @@ def _highest(totals: Amounts, others: Amounts) -> Amounts:
     return {meter: max(total, others.get(meter, 0)) for meter, total in totals.items()}
 
 
-def _beyond(totals: Amounts, known: Amounts) -> Amounts:
+def beyond(totals: Amounts, known: Amounts) -> Amounts:
     return {meter: max(0, total - known.get(meter, 0)) for meter, total in totals.items()}

@@ -17,9 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param tls null for plain connections
  * @param timeout how long a call is resent before it gives up
  * @param maxCalls how many calls may be under way; more are answered {@code busy} at once
+ * @param unchecked null if every scope fails closed
  */
 public record ClientSettings(
-    List<String> seeds, String token, @Nullable SSLContext tls, Duration timeout, int maxCalls) {
+    List<String> seeds,
+    String token,
+    @Nullable SSLContext tls,
+    Duration timeout,
+    int maxCalls,
+    @Nullable Unchecked unchecked) {
   public ClientSettings {
     LinkSettings checked = new LinkSettings(seeds, token, null, maxCalls, true);
     seeds = checked.seeds();
@@ -29,18 +35,23 @@ public record ClientSettings(
     }
   }
 
+  public ClientSettings(
+      List<String> seeds, String token, @Nullable SSLContext tls, Duration timeout, int maxCalls) {
+    this(seeds, token, tls, timeout, maxCalls, null);
+  }
+
   /** No token, no TLS, 10 seconds a call, and 500,000 calls. */
   public static ClientSettings of(List<String> seeds) {
     return new ClientSettings(seeds, "", null, Duration.ofSeconds(10), 500_000);
   }
 
   public ClientSettings withToken(String bearerToken) {
-    return new ClientSettings(seeds, bearerToken, tls, timeout, maxCalls);
+    return new ClientSettings(seeds, bearerToken, tls, timeout, maxCalls, unchecked);
   }
 
   /** The context decides whom to trust. A node's certificate must also name its host. */
   public ClientSettings withTls(@Nullable SSLContext context) {
-    return new ClientSettings(seeds, token, context, timeout, maxCalls);
+    return new ClientSettings(seeds, token, context, timeout, maxCalls, unchecked);
   }
 
   /** TLS to nodes whose certificates name their hosts and come from this {@code ca.pem}. */
@@ -53,11 +64,15 @@ public record ClientSettings(
   }
 
   public ClientSettings withTimeout(Duration perCall) {
-    return new ClientSettings(seeds, token, tls, perCall, maxCalls);
+    return new ClientSettings(seeds, token, tls, perCall, maxCalls, unchecked);
   }
 
   public ClientSettings withMaxCalls(int calls) {
-    return new ClientSettings(seeds, token, tls, timeout, calls);
+    return new ClientSettings(seeds, token, tls, timeout, calls, unchecked);
+  }
+
+  public ClientSettings withUnchecked(Unchecked terms) {
+    return new ClientSettings(seeds, token, tls, timeout, maxCalls, terms);
   }
 
   /** Leaves the token out. */

@@ -33,6 +33,7 @@ final class HoldKeeper {
   final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final TallyhallClient client;
   private final HoldOpener opener;
+  private final @Nullable Fallback fallback;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
 
   /** One at a time. The caller never sees these futures, and so cannot cancel them. */
@@ -44,23 +45,32 @@ final class HoldKeeper {
   private Amounts reported;
   private long extendAtMs = Long.MAX_VALUE;
   private long abandonedAtMs = Long.MIN_VALUE;
-  private volatile boolean isAbandoned;
+  private boolean isAbandoned;
   private boolean resting;
 
-  HoldKeeper(TallyhallClient client, Decide reserve, boolean withUsage) {
+  /** What the work may use. */
+  private Amounts room;
+
+  private volatile @Nullable RefusedException stop;
+
+  HoldKeeper(
+      TallyhallClient client, Decide reserve, ScopeTerms terms, @Nullable Fallback fallback) {
+    this.fallback = fallback;
+    room = reserve.amounts();
     this.client = client;
     this.reserve = reserve;
     tally = new WorkTally(reserve.amounts());
     opener = new HoldOpener(client, reserve);
     log = new ScopeLog(reserve);
-    biller = new WorkBiller(client, reserve, tally, log, withUsage);
+    biller = new WorkBiller(client, reserve, tally, log, terms.withUsage, fallback);
     reported = tally.totals();
   }
 
   void open() {
     long sentMs = nowMs();
-    client
-        .reserveForHold(reserve)
+    (fallback == null
+            ? client.reserveForHold(reserve)
+            : client.reserveWithin(reserve, fallback.waitMs))
         .thenCompose(decision -> opener.confirm(decision, sentMs, 0))
         .thenCompose(decision -> begin(decision, sentMs))
         .thenCompose(
@@ -68,13 +78,21 @@ final class HoldKeeper {
               reserved.complete(decision);
               return followUp(decision);
             })
-        .thenAccept(decision -> biller.leaveHoldIf(!decision.holdIsOpen()))
+        .thenAccept(decision -> biller.leaveHoldIf(!decision.holdIsOpen() && !isUnchecked()))
         .thenRun(() -> opened.complete(null));
+  }
+
+  boolean isUnchecked() {
+    return fallback != null && fallback.unchecked;
+  }
+
+  boolean isSpooled() {
+    return fallback != null && fallback.hasTakenOver;
   }
 
   /** Learns whether a reserve in doubt made a hold, so that it can be released. */
   private CompletableFuture<Decision> followUp(Decision decision) {
-    boolean inDoubt = decision.status() == Status.UNKNOWN;
+    boolean inDoubt = decision.status() == Status.UNKNOWN && !isUnchecked();
     if (!inDoubt || client.scopes.closing || !client.scopes.followUps.tryAcquire()) {
       return completedFuture(decision);
     }
@@ -88,14 +106,36 @@ final class HoldKeeper {
       tally.use(meter, amount);
       stillWorking(0);
       wakeIfOwing();
+      makeRoom(tally.totals());
     }
     if (amount > 0 && client.scopes.billsEachUse) {
       client.scopes.bill(List.of(this));
     }
-    if (isAbandoned) {
-      throw new RefusedException(
-          "the work must stop, since it counted nothing for too long; all that it counted is billed",
-          new Decision(reserve.key(), new Answer.Closed(Status.EXPIRED, false), null));
+    RefusedException reason = stop;
+    if (reason != null) {
+      throw reason.again();
+    }
+  }
+
+  /** Unchecked work beyond its amounts takes more of the cap, or is stopped. */
+  private void makeRoom(Amounts need) {
+    if (fallback != null && fallback.unchecked && !need.beyond(room).isZero()) {
+      if (fallback.take(need.beyond(room))) {
+        room = room.atLeast(need);
+      } else {
+        String why = "the cluster is away, and this process may do no more unchecked work";
+        stop(why, new Answer.Retry(Status.BUSY, why, 0, null));
+      }
+    }
+  }
+
+  private synchronized void stop(String why, Answer answer) {
+    if (stop == null) {
+      stop =
+          new RefusedException(
+              "the work must stop, since " + why, new Decision(reserve.key(), answer, null));
+      // The caller's callbacks must not run under this lock.
+      client.thread.after(0, () -> stopped.complete(null));
     }
   }
 
@@ -134,6 +174,12 @@ final class HoldKeeper {
     if (decision.holdIsOpen()) {
       extendAtMs = sentMs + reserve.ttlMs() / 3;
       lookBy(nowMs() + LOOK_MS);
+    } else if (fallback != null && decision.isUndecided()) {
+      fallback.startUncheckedIfAllowed();
+    }
+    if (isUnchecked()) {
+      log.startedUnchecked();
+      lookBy(nowMs() + LOOK_MS);
     }
     return biller.addUsage(decision, decision.holdIsOpen() ? reserve.ttlMs() / 3 : Long.MAX_VALUE);
   }
@@ -146,9 +192,14 @@ final class HoldKeeper {
       return;
     } else if (isAbandoned || (tally.counts() && nowMs >= abandonedAtMs)) {
       isAbandoned = true;
+      stop(
+          "it counted nothing for too long; all that it counted is billed",
+          new Answer.Closed(Status.EXPIRED, false));
       billNow();
-      // The caller's callbacks must not run under this lock.
-      client.thread.after(0, () -> stopped.complete(null));
+      return;
+    } else if (fallback != null && fallback.unchecked) {
+      fallback.keepUnlessSafe(totals, totals);
+      lookAt(nowMs + LOOK_MS);
       return;
     } else if (changed && biller.billsAtOnce()) {
       billNow();
@@ -167,6 +218,9 @@ final class HoldKeeper {
   private void ask(Decide call, Asked asked) {
     awaited = asked;
     biller.key.sent(asked.totals);
+    if (fallback != null) {
+      fallback.guard(client.thread, tally, asked.totals);
+    }
     WorkBiller.onCappedMeters(call, each -> client.decideWhile(each, () -> awaits(asked)))
         .thenAccept(decision -> heard(call, asked, decision));
   }
@@ -177,6 +231,9 @@ final class HoldKeeper {
 
   private synchronized void heard(Decide call, Asked asked, Decision decision) {
     awaited = awaits(asked) ? null : awaited;
+    if (fallback != null) {
+      fallback.heard(decision);
+    }
     if (nextLook != null && !decision.isUndecided() && asked.atMs >= heardAtMs) {
       heardAtMs = asked.atMs;
       reported = asked.totals;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** What a scope knows of its key's bill, so that it can leave a key that may be forgotten. */
 final class KeyKnowledge {
   /** The cluster may forget a key a day after its hold ends, and a bill is resent for an hour. */
-  private static final long KEY_MS = 23 * 3_600_000L;
+  static final long KEY_MS = 23 * 3_600_000L;
 
   private final ScopeClock clock;
   private Amounts sent = Amounts.NONE;

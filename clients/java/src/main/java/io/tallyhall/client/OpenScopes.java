@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's scopes that owe a bill, which it makes when it closes or the JVM exits. */
 final class OpenScopes {
-  private static final long GRACE_MS = 2_000;
+  static final long GRACE_MS = 2_000;
 
   /**
    * While this many reserves in doubt are followed up, the hold of a further one is left to expire.

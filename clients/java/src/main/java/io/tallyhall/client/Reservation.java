@@ -27,7 +27,7 @@ public final class Reservation {
 
   @SuppressWarnings("FutureReturnValueIgnored") // An unused hold is released in the background.
   private Reservation(TallyhallClient client, HoldKeeper keeper, Decision reserved) {
-    if (!reserved.holdIsOpen() || !reserved.allowed()) {
+    if ((!reserved.holdIsOpen() || !reserved.allowed()) && !keeper.isUnchecked()) {
       keeper.end(false);
       boolean ended = reserved.hold() != null || reserved.status() == Status.EXPIRED;
       throw new RefusedException(
@@ -45,6 +45,11 @@ public final class Reservation {
 
   public String key() {
     return reserved.key();
+  }
+
+  /** Whether the work runs without a decision. Its bill is then under {@link #recordKey}. */
+  public boolean unchecked() {
+    return keeper.isUnchecked();
   }
 
   /** Names the period of the last bill: when the hold was admitted, or later work was billed. */
@@ -72,8 +77,9 @@ public final class Reservation {
   }
 
   /**
-   * Completes when the work must stop. That happens only in the {@code Async} forms, to work that
-   * counts and has not called {@link #use} for 15 minutes, or its time to live if that is longer.
+   * Completes when the work must stop. That happens when it can get no more room. In the {@code
+   * Async} forms it also happens to work that counts and has not called {@link #use} for 15
+   * minutes, or its time to live if that is longer.
    */
   public CompletionStage<Void> stopped() {
     return keeper.stopped.minimalCompletionStage();
@@ -94,6 +100,10 @@ public final class Reservation {
   }
 
   public CompletableFuture<Void> extendAsync(Duration ttl) {
+    if (unchecked()) {
+      keeper.stillWorking(ttl.toMillis());
+      return CompletableFuture.completedFuture(null);
+    }
     Decide extend = Decide.extend(keeper.reserve.workspace(), key(), ttl.toMillis());
     return client
         .decideAsync(extend)
@@ -173,7 +183,7 @@ public final class Reservation {
         .thenApply(
             nothing -> {
               Decision last = requireNonNullElse(settlement(), reserved);
-              if (!last.isSettled()) {
+              if (!last.isSettled() && !keeper.isSpooled()) {
                 throw new RefusedException("the hold was not settled", last);
               }
               return last;

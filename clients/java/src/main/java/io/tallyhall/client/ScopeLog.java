@@ -1,7 +1,6 @@
 package io.tallyhall.client;
 
 import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.joining;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
@@ -32,6 +31,10 @@ final class ScopeLog {
   synchronized Instant decidedAt() {
     return Instant.ofEpochMilli(
         lines.isEmpty() ? admittedAtMs : lines.get(lines.size() - 1).timeMs);
+  }
+
+  synchronized void startedUnchecked() {
+    admittedAtMs = System.currentTimeMillis();
   }
 
   synchronized Decide sent(Decide bill) {
@@ -92,9 +95,9 @@ final class ScopeLog {
   private String json(Line line) {
     return "{\"workspace\":%s,\"key\":%s,\"op\":%s,\"amounts\":%s,\"decided_at\":\"%s\"%s}"
         .formatted(
-            json(line.call.workspace()),
-            json(line.call.key()),
-            json(line.call.op().name().toLowerCase(Locale.ROOT)),
+            Json.write(line.call.workspace()),
+            Json.write(line.call.key()),
+            Json.write(line.call.op().name().toLowerCase(Locale.ROOT)),
             json(line.amounts),
             Instant.ofEpochMilli(line.timeMs),
             line.outcome
@@ -104,25 +107,14 @@ final class ScopeLog {
   }
 
   private static String field(String name, @Nullable String text) {
-    return text == null ? "" : "," + json(name) + ":" + json(text);
+    return text == null ? "" : "," + Json.write(name) + ":" + Json.write(text);
   }
 
   private String labels() {
-    return reserve.labels().isEmpty()
-        ? ""
-        : reserve.labels().toMap().entrySet().stream()
-            .map(each -> json(each.getKey()) + ":" + json(each.getValue()))
-            .collect(joining(",", ",\"labels\":{", "}"));
+    return reserve.labels().isEmpty() ? "" : ",\"labels\":" + Json.write(reserve.labels().toMap());
   }
 
   private static String json(Amounts amounts) {
-    return amounts.toMap().entrySet().stream()
-        .map(each -> json(each.getKey()) + ":" + each.getValue())
-        .collect(joining(",", "{", "}"));
-  }
-
-  /** The client has no JSON library, and no name has a control character. */
-  private static String json(String text) {
-    return '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+    return Json.write(amounts.toMap());
   }
 }

@@ -73,6 +73,7 @@ public final class TallyhallClient implements AutoCloseable {
   final ClientThread thread;
   final OpenScopes scopes;
   final ScopeClock clock;
+  private final @Nullable Spool spool;
   private final long timeoutMs;
   private final int maxCalls;
   private final Semaphore room;
@@ -85,6 +86,8 @@ public final class TallyhallClient implements AutoCloseable {
 
   TallyhallClient(ClientSettings settings, ScopeClock clock) {
     this.clock = clock;
+    this.spool =
+        settings.unchecked() == null ? null : new Spool(settings.unchecked(), this::decideUndated);
     // The second half is for extensions and settlements, which new calls must not crowd out.
     int allCalls = (int) Math.min(Integer.MAX_VALUE, 2L * settings.maxCalls());
     this.thread = new ClientThread(settings, allCalls);
@@ -93,6 +96,9 @@ public final class TallyhallClient implements AutoCloseable {
     this.scopes = new OpenScopes(thread, MAX_FINISH_MS + 4 * timeoutMs);
     this.maxCalls = settings.maxCalls();
     this.room = new Semaphore(maxCalls);
+    if (spool != null) {
+      spool.start();
+    }
   }
 
   /** A client with default settings, given {@code host:port} of some nodes' binary ports. */
@@ -240,6 +246,35 @@ public final class TallyhallClient implements AutoCloseable {
   public <T> CompletableFuture<T> withStreamReservationAndUsageAsync(
       Request.Decide reserve, Function<Reservation, CompletionStage<T>> work) {
     return withReservationAndUsageAsync(reserve, work.compose(Reservation::countingFromZero));
+  }
+
+  public <T, E extends Exception> T withReservation(ScopeTerms terms, Work<T, E> work) throws E {
+    checkMayBlock();
+    return Reservation.run(this, keep(terms.reserve(), terms), work);
+  }
+
+  public <T> CompletableFuture<T> withReservationAsync(
+      ScopeTerms terms, Function<Reservation, CompletionStage<T>> work) {
+    return Reservation.runAsync(this, keep(terms.reserve(), terms), work);
+  }
+
+  public <T, E extends Exception> T withStreamReservation(ScopeTerms terms, Work<T, E> work)
+      throws E {
+    return withReservation(terms, hold -> work.run(hold.countingFromZero()));
+  }
+
+  public <T> CompletableFuture<T> withStreamReservationAsync(
+      ScopeTerms terms, Function<Reservation, CompletionStage<T>> work) {
+    return withReservationAsync(terms, work.compose(Reservation::countingFromZero));
+  }
+
+  /** Bills what a spool was given, once however often it is called. Keep it unless committed. */
+  public Decision settle(String bill) {
+    return await(() -> settleAsync(bill));
+  }
+
+  public CompletableFuture<Decision> settleAsync(String bill) {
+    return KeptBill.settle(bill, call -> decideWithin(call, timeoutMs, this::submit));
   }
 
   /**
@@ -395,7 +430,8 @@ public final class TallyhallClient implements AutoCloseable {
     Position position = request.position();
     return request instanceof Request.LimitChange
         ? changeUnlessGivenUp(request, position)
-        : submit((resender, done) -> resender.send(request, position, timeoutMs, done));
+        : submit(
+            (resender, done) -> resender.send(request, position, timeoutMs, noting(request, done)));
   }
 
   /** A caller that cancels the future, or lets it time out, may go on to make a later change. */
@@ -416,7 +452,7 @@ public final class TallyhallClient implements AutoCloseable {
             new Resender.Listener() {
               @Override
               public void ended(Answer answer, boolean resent) {
-                done.accept(answer);
+                noting(request, done).accept(answer);
               }
 
               @Override
@@ -439,6 +475,9 @@ public final class TallyhallClient implements AutoCloseable {
     closed = true;
     List<Bill> unbilled = scopes.close();
     if (isConnected) {
+      if (spool != null) {
+        spool.close(OpenScopes.GRACE_MS);
+      }
       room.acquireUninterruptibly(maxCalls);
       thread.release();
     }
@@ -463,6 +502,40 @@ public final class TallyhallClient implements AutoCloseable {
     return decideAsync(reserve, this::submitIfRoom);
   }
 
+  /** The same, for a scope that goes on without the answer. So it is left in doubt. */
+  CompletableFuture<Decision> reserveWithin(Request.Decide reserve, long ms) {
+    return decideWithin(reserve, ms, this::submitIfRoom);
+  }
+
+  CompletableFuture<Decision> decideForHoldWithin(Request.Decide request, long ms) {
+    return decideWithin(stamped(request), ms, call -> thread.call(call, () -> {}));
+  }
+
+  private CompletableFuture<Decision> decideUndated(Request.Decide request) {
+    return decideWithin(request, timeoutMs, call -> thread.call(call, () -> {}));
+  }
+
+  private CompletableFuture<Decision> decideWithin(
+      Request.Decide request,
+      long ms,
+      Function<ClientThread.Call, CompletableFuture<Answer>> submit) {
+    return submit
+        .apply(
+            (resender, done) ->
+                resender.send(request, Math.min(ms, timeoutMs), noting(request, done)))
+        .thenApply(answer -> new Decision(request.key(), answer, null));
+  }
+
+  private Consumer<Answer> noting(Request request, Consumer<Answer> done) {
+    if (spool == null) {
+      return done;
+    }
+    return answer -> {
+      spool.denials.heard(request, answer);
+      done.accept(answer);
+    };
+  }
+
   /** A call that follows a reserve, which is made even while the client is full or closing. */
   CompletableFuture<Decision> decideForHold(Request.Decide request) {
     return decideAsync(request, call -> thread.call(call, () -> {}));
@@ -482,6 +555,11 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   private HoldKeeper keep(Request.Decide reserve, boolean withUsage) {
+    ScopeTerms terms = ScopeTerms.of(reserve.workspace(), reserve.amounts());
+    return keep(reserve, withUsage ? terms.andUsage() : terms);
+  }
+
+  private HoldKeeper keep(Request.Decide reserve, ScopeTerms terms) {
     if (reserve.op() != Op.RESERVE) {
       throw new InvalidRequestException("a reservation must start with a reserve request");
     }
@@ -493,10 +571,23 @@ public final class TallyhallClient implements AutoCloseable {
           "a scope takes no owner, since it never resumes a hold; give each try a new key");
     }
     // The cluster bills a hold's highest total, so no other scope may ever get this one.
-    HoldKeeper keeper = new HoldKeeper(this, stamped(reserve.ownedBy(newKey())), withUsage);
+    Request.Decide owned = stamped(reserve.ownedBy(newKey()));
+    HoldKeeper keeper = new HoldKeeper(this, owned, terms, fallbackFor(owned, terms.waitMs));
     scopes.add(keeper, true);
     keeper.open();
     return keeper;
+  }
+
+  private @Nullable Fallback fallbackFor(Request.Decide reserve, long waitMs) {
+    if (waitMs == 0) {
+      return null;
+    } else if (spool == null) {
+      throw new InvalidRequestException("uncheckedAfter needs a client that was given Unchecked");
+    } else if (!spool.allowance.capsAnyOf(reserve.amounts())) {
+      throw new InvalidRequestException(
+          "atMost must name one of the meters of a scope that may run unchecked");
+    }
+    return new Fallback(spool, reserve, waitMs);
   }
 
   private static Request.PutLimit newPut(
@@ -514,7 +605,7 @@ public final class TallyhallClient implements AutoCloseable {
     Request.Decide stamped = stamped(request);
     Position position = stamped.position();
     return submit
-        .apply((resender, done) -> decideOnLoop(resender, stamped, position, done))
+        .apply((resender, done) -> decideOnLoop(resender, stamped, position, noting(stamped, done)))
         .thenApply(answer -> new Decision(request.key(), answer, null));
   }
 

@@ -6,10 +6,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request.Decide;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +33,20 @@ final class WorkBiller {
   private final WorkTally tally;
   private final ScopeLog log;
   private final boolean withUsage;
+  private final @Nullable Fallback fallback;
   private Amounts taken = Amounts.NONE;
   private @Nullable Decide underWay;
   private volatile @Nullable String nextRecordKey;
   private long firstSentAtMs;
 
-  WorkBiller(TallyhallClient client, Decide reserve, WorkTally tally, ScopeLog log, boolean usage) {
+  WorkBiller(
+      TallyhallClient client,
+      Decide reserve,
+      WorkTally tally,
+      ScopeLog log,
+      boolean usage,
+      @Nullable Fallback fallback) {
+    this.fallback = fallback;
     key = new KeyKnowledge(client.clock);
     this.client = client;
     this.reserve = reserve;
@@ -120,12 +130,43 @@ final class WorkBiller {
     }
     Decide bill = take();
     underWay = bill;
+    if (fallback != null && (fallback.unchecked || bill.op() != Op.RECORD)) {
+      return billOrSpool(fallback, bill, taken);
+    }
     return send(bill, true)
         .thenCompose(
             last ->
                 bill.isFinal() && last.holdIsGone() ? record(bill, last) : completedFuture(last))
         .thenCompose(decision -> addUsage(decision, Long.MAX_VALUE))
         .thenAccept(decision -> conclude(bill, decision));
+  }
+
+  private CompletableFuture<Void> billOrSpool(Fallback spool, Decide bill, Amounts totals) {
+    if (spool.unchecked) {
+      return leaveTo(spool, bill, totals);
+    }
+    Future<?> guard = spool.guard(client.thread, tally, totals);
+    return onCappedMeters(bill, call -> client.decideForHoldWithin(call, Fallback.BILL_MS))
+        .thenCompose(
+            decision -> {
+              guard.cancel(false);
+              if (!decision.isSettled()) {
+                return leaveTo(spool, bill, totals);
+              }
+              spool.billed(totals);
+              return addUsage(log.answered(bill, decision), Long.MAX_VALUE)
+                  .thenAccept(it -> conclude(bill, it));
+            });
+  }
+
+  private synchronized CompletableFuture<Void> leaveTo(
+      Fallback spool, Decide bill, Amounts totals) {
+    underWay = null;
+    settlement = Decision.unknown(bill.key(), "the spool has the bill, and will settle it");
+    // What follows must not run on the spool's thread.
+    return spool
+        .takeOver(totals, bill.op() == Op.RELEASE)
+        .thenCompose(kept -> client.thread.after(0));
   }
 
   /** From now on nothing is sent, since there is no time to wait for each further bill. */
@@ -140,6 +181,9 @@ final class WorkBiller {
 
   private Decide nextBill() {
     Amounts totals = tally.totals();
+    if (fallback != null && fallback.unchecked && !totals.isZero()) {
+      return Bill.record(reserve, RecordKey.of(reserve.key()), totals);
+    }
     Amounts onOldKey = !records() && billsAtOnce() ? key.share(totals, taken) : null;
     if (onOldKey != null && !totals.beyond(onOldKey).isZero()) {
       taken = onOldKey;
@@ -148,7 +192,8 @@ final class WorkBiller {
     if (nextRecordKey != null) {
       return Bill.record(reserve, nextRecordKey, totals.beyond(taken));
     }
-    return tally.failedWithoutWork() && taken.isEmpty()
+    return (tally.failedWithoutWork() && taken.isEmpty())
+            || (fallback != null && fallback.unchecked)
         ? Decide.release(reserve.workspace(), reserve.key())
         : Decide.finalReport(reserve.workspace(), reserve.key(), totals);
   }

@@ -1,0 +1,91 @@
+package io.tallyhall.client;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.ReadWorkspace;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceView;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The customers whom the cluster last turned away, since it never denies a record. */
+final class Denials {
+  private static final int MAX_CUSTOMERS = 100_000;
+  private static final long MIN_CLOSED_MS = 60_000;
+
+  private record Customer(String workspace, @Nullable String subject, @Nullable String member) {
+    static Customer of(Decide call, Per level) {
+      var party = call.party().upTo(level);
+      return new Customer(call.workspace(), party.subject(), party.member());
+    }
+  }
+
+  private record Closed(long untilMs, Amounts denied) {}
+
+  private final Map<Customer, Closed> closed = new LinkedHashMap<>();
+
+  synchronized void heard(Request request, Answer answer) {
+    if (answer instanceof WorkspaceView view && view.suspended()) {
+      if (request instanceof WorkspaceChange change) {
+        suspend(change.workspace());
+      } else if (request instanceof ReadWorkspace read) {
+        suspend(read.workspace());
+      }
+    } else if (request instanceof Decide call
+        && (call.op() == Op.CHARGE || call.op() == Op.RESERVE || call.op() == Op.CHECK)) {
+      decided(call, answer);
+    }
+  }
+
+  synchronized boolean isClosed(Decide reserve) {
+    return levelsOf(reserve).stream()
+        .map(closed::get)
+        .anyMatch(entry -> entry != null && ClientThread.nowMs() < entry.untilMs);
+  }
+
+  private void decided(Decide call, Answer answer) {
+    if (answer instanceof Answer.Denied no && no.suspended()) {
+      suspend(call.workspace());
+    } else if (answer instanceof Answer.Denied no) {
+      Per level =
+          no.member() != null ? Per.MEMBER : no.subject() != null ? Per.SUBJECT : Per.WORKSPACE;
+      close(Customer.of(call, level), no.retryAfterMs(), call.amounts());
+    } else if (answer.status() == Status.NO_LIMIT) {
+      close(Customer.of(call, Per.WORKSPACE), null, call.amounts());
+    } else if (answer instanceof Answer.Allowed yes && !yes.replayed() && !closed.isEmpty()) {
+      for (Customer customer : levelsOf(call)) {
+        Closed entry = closed.get(customer);
+        if (entry != null
+            && entry.denied.map((meter, n) -> call.amounts().get(meter) > 0 ? 0 : n).isZero()) {
+          closed.remove(customer);
+        }
+      }
+    }
+  }
+
+  private void suspend(String workspace) {
+    close(new Customer(workspace, null, null), null, Amounts.NONE);
+  }
+
+  private void close(Customer customer, @Nullable Long forMs, Amounts denied) {
+    long untilMs =
+        forMs == null ? Long.MAX_VALUE : ClientThread.nowMs() + Math.max(forMs, MIN_CLOSED_MS);
+    closed.remove(customer);
+    closed.put(customer, new Closed(untilMs, denied));
+    if (closed.size() > MAX_CUSTOMERS) {
+      closed.remove(closed.keySet().iterator().next());
+    }
+  }
+
+  private static List<Customer> levelsOf(Decide call) {
+    return Arrays.stream(Per.values()).map(level -> Customer.of(call, level)).toList();
+  }
+}

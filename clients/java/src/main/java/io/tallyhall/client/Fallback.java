@@ -1,0 +1,81 @@
+package io.tallyhall.client;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request.Decide;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/** One scope's use of the spool: whether it runs unchecked, and which of its totals are safe. */
+final class Fallback {
+  /** The spool takes over a final report that has had no answer for this long. */
+  static final long BILL_MS = 1_000;
+
+  /** Totals go to the spool if the cluster has not confirmed them so soon after they were sent. */
+  private static final long GUARD_MS = 200;
+
+  final long waitMs;
+  volatile boolean unchecked;
+  volatile boolean hasTakenOver;
+  private final Spool spool;
+  private final Decide reserve;
+  private Amounts safe = Amounts.NONE;
+  private Amounts spooled = Amounts.NONE;
+
+  Fallback(Spool spool, Decide reserve, long waitMs) {
+    this.spool = spool;
+    this.reserve = reserve;
+    this.waitMs = waitMs;
+  }
+
+  void startUncheckedIfAllowed() {
+    unchecked = !spool.denials.isClosed(reserve) && take(reserve.amounts());
+  }
+
+  boolean take(Amounts more) {
+    return spool.allowance.take(reserve.key(), more);
+  }
+
+  Future<?> guard(ClientThread thread, WorkTally tally, Amounts sent) {
+    return thread.after(GUARD_MS, () -> keepUnlessSafe(sent, tally.totals()));
+  }
+
+  synchronized void keepUnlessSafe(Amounts sent, Amounts totals) {
+    if (!sent.beyond(safe).isZero() && !totals.beyond(spooled).isZero()) {
+      spooled = totals;
+      spool.keep(new KeptBill(reserve, totals, unchecked));
+    }
+  }
+
+  synchronized void heard(Decision decision) {
+    if (decision.answer() instanceof Answer.Reported reported) {
+      madeSafe(reported.amounts());
+    } else if (decision.holdWasReleased()) {
+      safe = Amounts.NONE;
+    }
+  }
+
+  synchronized void billed(Amounts totals) {
+    madeSafe(totals);
+    spool.allowance.giveBack(reserve.key());
+  }
+
+  synchronized CompletableFuture<Void> takeOver(Amounts totals, boolean releases) {
+    // The spool's newest file must not be replaced by one with less.
+    safe = totals.map((meter, total) -> Math.max(total, spooled.get(meter)));
+    spooled = Amounts.NONE;
+    hasTakenOver = true;
+    if (unchecked) {
+      spool.allowance.resize(reserve.key(), safe);
+    }
+    return spool.takeOver(new KeptBill(reserve, safe, unchecked || releases));
+  }
+
+  private void madeSafe(Amounts totals) {
+    safe = totals.map((meter, total) -> Math.max(total, safe.get(meter)));
+    if (!spooled.isEmpty() && spooled.beyond(safe).isZero()) {
+      spooled = Amounts.NONE;
+      spool.drop(reserve.key());
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.tallyhall.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** A spool's files. None ever changes, so whoever has settled one may delete it. */
+final class SpoolFolder {
+  private static final long REFUSED_MS = 60_000;
+  private static final int MAX_TAKEN = 10_000;
+
+  /**
+   * A younger file probably has a process that will replace it. Settling it too only adds a row.
+   */
+  private static final long LEFT_MS = 5_000;
+
+  private final Path path;
+
+  /** The files that this process has written or is settling. */
+  private final Set<Path> taken = new HashSet<>();
+
+  private final Map<Path, Long> retryAtMs = new HashMap<>();
+
+  SpoolFolder(Path path) {
+    this.path = path.toAbsolutePath();
+    try {
+      if (!Files.isWritable(Files.createDirectories(this.path))) {
+        throw new IOException("it cannot be written");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("the spool " + path + " cannot be used", e);
+    }
+  }
+
+  Path write(String text) throws IOException {
+    String name = TallyhallClient.newKey();
+    Path draft = Files.writeString(path.resolve(name + ".draft"), text);
+    Path file = Files.move(draft, path.resolve(name + ".json"), StandardCopyOption.ATOMIC_MOVE);
+    taken.add(file);
+    return file;
+  }
+
+  /** One that stays is settled again, which bills nothing. */
+  void delete(Path file) {
+    var unused = file.toFile().delete();
+    taken.remove(file);
+  }
+
+  /** Says whether it was refused before. */
+  boolean refused(Path file) {
+    taken.remove(file);
+    return retryAtMs.put(file, ClientThread.nowMs() + REFUSED_MS) != null;
+  }
+
+  /** Takes up what other processes have left, and refused bills again. */
+  void scan(BiConsumer<String, Path> take) {
+    Set<Path> files = new HashSet<>();
+    try (DirectoryStream<Path> all = Files.newDirectoryStream(path, "*.json")) {
+      all.forEach(files::add);
+    } catch (IOException gone) {
+      return;
+    }
+    retryAtMs.keySet().retainAll(files);
+    for (Path file : files) {
+      if (taken.size() < MAX_TAKEN && !taken.contains(file) && isDue(file)) {
+        try {
+          take.accept(new String(Files.readAllBytes(file), UTF_8), file);
+          taken.add(file);
+        } catch (IOException settledByAnother) {
+          retryAtMs.remove(file);
+        }
+      }
+    }
+  }
+
+  private boolean isDue(Path file) {
+    return retryAtMs.getOrDefault(file, Long.MIN_VALUE) <= ClientThread.nowMs()
+        && System.currentTimeMillis() - file.toFile().lastModified() > LEFT_MS;
+  }
+}

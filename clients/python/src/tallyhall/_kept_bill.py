@@ -1,0 +1,82 @@
+"""A bill in a spool. It has a scope's totals, and all three clients read its JSON.
+
+Any of a scope's bills may be settled by anybody, at any time and in any order. Together they bill
+the highest totals once.
+"""
+
+import json
+from dataclasses import asdict, dataclass
+from datetime import UTC, datetime, timedelta
+
+from tallyhall._answers import Amounts, Answer, Labels, check_amounts
+from tallyhall._call import Call
+from tallyhall._calls import BUILD
+from tallyhall._resending import Resender, Steps
+from tallyhall._tally import KEY_SECONDS, beyond, record_key
+
+
+@dataclass(frozen=True)
+class KeptBill:
+    workspace: str
+    key: str
+    amounts: Amounts
+    began_at: str
+    unchecked: bool
+    subject: str | None = None
+    member: str | None = None
+    labels: Labels | None = None
+
+    def text(self) -> str:
+        return json.dumps({name: it for name, it in asdict(self).items() if it is not None})
+
+    def settle(self, resender: Resender) -> Steps[Answer]:
+        if self.unchecked:
+            # Its reserve may have made a hold, or may still be on its way.
+            answer = yield from resender.steps(BUILD.release(self.workspace, self.key))
+            if not answer:
+                return answer
+        else:
+            report = BUILD.report(self.workspace, self.key, self.amounts, final=True)
+            answer = yield from resender.steps(self._dated(report))
+            if answer.status not in ("not_found", "conflict"):
+                return answer
+        return (yield from self._record(resender))
+
+    def _record(self, resender: Resender) -> Steps[Answer]:
+        """A key that has other totals of the scope passes the rest on to its own record key."""
+        key, rest = self.key, self.amounts
+        while rest := {meter: amount for meter, amount in rest.items() if amount}:
+            key = record_key(key)
+            record = BUILD.record(
+                self.workspace, rest, key=key, subject=self.subject, member=self.member,
+                labels=self.labels,
+            )  # fmt: skip
+            answer = yield from resender.steps(self._dated(record))
+            if answer.status != "mismatch":
+                return answer
+            if not (found := (yield from resender.steps(BUILD.lookup(self.workspace, key)))):
+                return found
+            rest = beyond(rest, found.amounts)
+        return Answer("committed", key)
+
+    def _dated(self, call: Call) -> Call:
+        """Until its keys may be forgotten, it needs no time, which any restore would refuse."""
+        if datetime.now(UTC) - datetime.fromisoformat(self.began_at) < timedelta(0, KEY_SECONDS):
+            del call.body["first_sent_at"]
+        else:
+            call.body["first_sent_at"] = self.began_at
+        return call
+
+
+def settle(resender: Resender, text: str | bytes) -> Steps[Answer]:
+    try:
+        bill = KeptBill(**json.loads(text))
+        check_amounts("amounts", bill.amounts)
+        if not (isinstance(bill.key, str) and isinstance(bill.unchecked, bool)):
+            raise TypeError("key must be text, and unchecked true or false")
+        if not datetime.fromisoformat(bill.began_at).tzinfo:
+            raise ValueError("began_at needs a time zone")
+        BUILD.record(bill.workspace, bill.amounts, labels=bill.labels)
+    except (TypeError, ValueError) as problem:
+        return Answer("invalid", message=f"this is not a bill from a spool: {problem}")
+    return (yield from bill.settle(resender))

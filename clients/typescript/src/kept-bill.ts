@@ -1,0 +1,84 @@
+/**
+ * A bill in a spool. It has a scope's totals, and all three clients read its JSON. Any of a scope's
+ * bills may be settled by anybody, at any time and in any order. Together they bill the highest
+ * totals once.
+ */
+import { beyond, checkedAmounts } from "./amounts.js";
+import type { Amounts } from "./answers.js";
+import { Calls } from "./calls.js";
+import type { Resender } from "./resender.js";
+import type { Settled } from "./reservation.js";
+import { type Details, detailsOf } from "./scope-log.js";
+import { KEY_MS, recordKey } from "./tally.js";
+
+export interface KeptBill extends Details {
+  workspace: string;
+  key: string;
+  amounts: Amounts;
+  began_at: string;
+  unchecked: boolean;
+}
+
+export async function settleKept(resender: Resender, text: string): Promise<Settled> {
+  let bill: KeptBill;
+  try {
+    bill = parse(text);
+  } catch (problem) {
+    return { status: "invalid", message: `this is not a bill from a spool: ${problem}`, key: "" };
+  }
+  const { workspace, key, amounts } = bill;
+  const calls = callsFor(resender, bill);
+  if (bill.unchecked) {
+    // Its reserve may have made a hold, or may still be on its way.
+    const answer = await calls.release(workspace, key);
+    return answer.status === "released" ? record(calls, bill) : answer;
+  }
+  const answer = await calls.report(workspace, key, amounts, { final: true });
+  return answer.status === "not_found" || answer.status === "conflict"
+    ? record(calls, bill)
+    : answer;
+}
+
+/** A key that has other totals of the scope passes the rest on to its own record key. */
+async function record(calls: Calls, bill: KeptBill): Promise<Settled> {
+  for (let { key, amounts } = bill; ; ) {
+    const rest = Object.fromEntries(Object.entries(amounts).filter(([, amount]) => amount > 0));
+    if (Object.keys(rest).length === 0) {
+      return { status: "committed", amounts: rest, key };
+    }
+    key = await recordKey(key);
+    const answer = await calls.record(bill.workspace, rest, { ...detailsOf(bill), key });
+    if (answer.status !== "mismatch") {
+      return answer;
+    }
+    const found = await calls.lookup(bill.workspace, key);
+    if (found.status !== "found") {
+      return found;
+    }
+    amounts = beyond(rest, found.amounts);
+  }
+}
+
+/** Until a bill's keys may be forgotten, it needs no time, which any restore would refuse. */
+function callsFor(resender: Resender, { began_at }: KeptBill): Calls {
+  return new Calls(async (call) => {
+    const first_sent_at = Date.now() - Date.parse(began_at) < KEY_MS ? undefined : began_at;
+    const bills = call.op === "report" || call.op === "record";
+    const answer = await resender.send(
+      bills ? { ...call, body: { ...call.body, first_sent_at } } : call,
+    );
+    return answer.cause ?? answer;
+  });
+}
+
+function parse(text: string): KeptBill {
+  const bill: KeptBill = JSON.parse(text);
+  checkedAmounts("amounts", bill.amounts);
+  if (typeof bill.key !== "string" || typeof bill.unchecked !== "boolean") {
+    throw new TypeError("key must be text, and unchecked true or false");
+  }
+  if (typeof bill.began_at !== "string" || Number.isNaN(Date.parse(bill.began_at))) {
+    throw new TypeError("began_at must be an instant");
+  }
+  return bill;
+}

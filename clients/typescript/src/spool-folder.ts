@@ -1,0 +1,77 @@
+import { unrefTimer } from "./runtime.js";
+
+const SCAN_MS = 2_000;
+const REFUSED_MS = 60_000;
+/** A younger file probably has a process that will replace it. Settling it too would only add a row. */
+const LEFT_MS = 5_000;
+const MAX_TAKEN = 10_000;
+
+/** A spool's files. None ever changes, so whoever has settled one may delete it. */
+export class SpoolFolder {
+  readonly #fs = globalThis.process.getBuiltinModule("node:fs");
+  readonly #path: string;
+  /** The files that this process has written or is settling. */
+  readonly #taken = new Set<string>();
+  #refusedAt = new Map<string, number>();
+  #isClosed = false;
+
+  constructor(path: string) {
+    const { R_OK, W_OK, X_OK } = this.#fs.constants;
+    this.#fs.mkdirSync(path, { recursive: true });
+    this.#fs.accessSync(path, R_OK | W_OK | X_OK);
+    this.#path = this.#fs.realpathSync(path);
+  }
+
+  /** At once, since an exit hook cannot wait. */
+  write(text: string): string {
+    const name = `${this.#path}/${crypto.randomUUID()}`;
+    this.#fs.writeFileSync(`${name}.draft`, text);
+    this.#fs.renameSync(`${name}.draft`, `${name}.json`);
+    this.#taken.add(`${name}.json`);
+    return `${name}.json`;
+  }
+
+  /** One that stays is settled again, which bills nothing. */
+  delete(file: string): void {
+    this.#fs.unlink(file, () => this.#taken.delete(file));
+  }
+
+  /** Says whether it was refused before. */
+  refused(file: string): boolean {
+    const isRepeat = this.#refusedAt.has(file);
+    this.#refusedAt.set(file, performance.now());
+    this.#taken.delete(file);
+    return isRepeat;
+  }
+
+  /** Takes up what other processes have left, and refused bills again. */
+  async watch(take: (text: string, file: string) => void): Promise<void> {
+    const { readdir, readFile, stat } = this.#fs.promises;
+    const names = await readdir(this.#path).catch(() => []);
+    const files = new Set(
+      names.filter((it) => it.endsWith(".json")).map((it) => `${this.#path}/${it}`),
+    );
+    this.#refusedAt = new Map([...this.#refusedAt].filter(([file]) => files.has(file)));
+    let room = MAX_TAKEN - [...files].filter((file) => this.#taken.has(file)).length;
+    for (const file of files) {
+      const rests = performance.now() - (this.#refusedAt.get(file) ?? -REFUSED_MS);
+      if (!this.#taken.has(file) && rests >= REFUSED_MS && room > 0) {
+        const isLeft = await stat(file).then(
+          ({ mtimeMs }) => Date.now() - mtimeMs > LEFT_MS,
+          () => false,
+        );
+        const text = isLeft ? await readFile(file, "utf8").catch(() => undefined) : undefined;
+        if (text !== undefined) {
+          this.#taken.add(file);
+          room--;
+          take(text, file);
+        }
+      }
+    }
+    unrefTimer(() => this.#isClosed || this.watch(take), SCAN_MS);
+  }
+
+  close(): void {
+    this.#isClosed = true;
+  }
+}

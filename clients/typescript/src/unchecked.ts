@@ -1,0 +1,96 @@
+/** Who may work unchecked while the cluster is away, and how much. */
+import { amountOf, mapAmounts } from "./amounts.js";
+import type { Amounts, Denied } from "./answers.js";
+import type { AnyAnswer } from "./replies.js";
+import { type Call, workspaceOf } from "./request.js";
+import type { Details } from "./scope-log.js";
+
+const MAX_CUSTOMERS = 100_000;
+const MAX_SCOPES = 100_000;
+const MIN_CLOSED_MS = 60_000;
+const ADMITTING = ["charge", "reserve", "check"];
+
+/** The shares of the cap that scopes have taken, by their keys. */
+export class Allowance {
+  readonly #shares = new Map<string, Amounts>();
+  #left: Amounts;
+
+  constructor(readonly atMost: Amounts) {
+    this.#left = atMost;
+  }
+
+  take(key: string, more: Amounts): boolean {
+    const share = this.#shares.get(key);
+    const fits =
+      (share !== undefined || this.#shares.size < MAX_SCOPES) &&
+      Object.entries(this.#left).every(([m, left]) => amountOf(more, m) <= Math.max(left, 0));
+    if (fits) {
+      this.resize(
+        key,
+        mapAmounts(this.atMost, (_, meter) => amountOf(share ?? {}, meter) + amountOf(more, meter)),
+      );
+    }
+    return fits;
+  }
+
+  /** To the work that was really done, whether or not it fits. */
+  resize(key: string, share: Amounts): void {
+    this.giveBack(key);
+    this.#shares.set(key, share);
+    this.#left = mapAmounts(this.#left, (left, meter) => left - amountOf(share, meter));
+  }
+
+  giveBack(key: string): void {
+    const share = this.#shares.get(key);
+    if (share) {
+      this.#shares.delete(key);
+      this.#left = mapAmounts(this.#left, (left, meter) => left + amountOf(share, meter));
+    }
+  }
+}
+
+/** The customers whom the cluster last turned away, since it never denies a record. */
+export class Denials {
+  readonly #closed = new Map<string, { until: number; meters: string[] }>();
+
+  heard(call: Call, heard: AnyAnswer): void {
+    const answer = (heard.cause ?? heard) as AnyAnswer & Omit<Denied, "status">;
+    const { amounts = {}, ...party } = (call.body ?? {}) as Details & { amounts?: Amounts };
+    const meters = Object.keys(amounts).filter((meter) => amountOf(amounts, meter) > 0);
+    const levels = () => levelsOf(workspaceOf(call), party);
+    if (answer.suspended) {
+      this.#close(levels()[0], Number.POSITIVE_INFINITY, []);
+    } else if (!ADMITTING.includes(call.op)) {
+      return;
+    } else if (answer.status === "denied" || answer.status === "no_limit") {
+      const customer = levels()[answer.member ? 2 : answer.subject ? 1 : 0];
+      this.#close(customer, answer.retry_after_ms ?? Number.POSITIVE_INFINITY, meters);
+    } else if (answer.status === "allowed" && !answer.replayed && this.#closed.size > 0) {
+      for (const customer of levels()) {
+        if (this.#closed.get(customer)?.meters.every((meter) => meters.includes(meter))) {
+          this.#closed.delete(customer);
+        }
+      }
+    }
+  }
+
+  isClosed(workspace: string, party: Details): boolean {
+    const entries = levelsOf(workspace, party).map((customer) => this.#closed.get(customer));
+    return entries.some((entry) => entry && performance.now() < entry.until);
+  }
+
+  #close(customer: string, forMs: number, meters: string[]): void {
+    const until = performance.now() + Math.max(forMs, MIN_CLOSED_MS);
+    this.#closed.delete(customer);
+    this.#closed.set(customer, { until, meters });
+    if (this.#closed.size > MAX_CUSTOMERS) {
+      this.#closed.delete(this.#closed.keys().next().value as string);
+    }
+  }
+}
+
+/** No name has a control character. */
+function levelsOf(workspace: unknown, party: Details): [string, string, string] {
+  const { subject = "", member = "" } = party;
+  return [`${workspace}\n\n`, `${workspace}\n${subject}\n`, `${workspace}\n${subject}\n${member}`];
+}
