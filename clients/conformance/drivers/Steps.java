@@ -2,6 +2,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.openai.client.okhttp.OpenAIOkHttpClient;
+import com.openai.models.chat.completions.*;
 import io.tallyhall.api.*;
 import io.tallyhall.client.*;
 import java.io.IOException;
@@ -13,12 +15,17 @@ import java.time.Duration;
 import java.util.*;
 import java.util.concurrent.*;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Takes the tables' steps with the Java client. */
 final class Steps {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Map<String, TallyhallClient> CLIENTS = new HashMap<>();
   private static final Map<String, Scope> SCOPES = new HashMap<>();
+
+  private static final Map<String, Reply> REPLIES = new HashMap<>();
+
+  private record Reply(Stream<?> stream, Iterator<?> chunks) {}
 
   private record Scope(Reservation hold, CompletableFuture<String> work, CompletableFuture<String> ended) {}
 
@@ -42,6 +49,16 @@ final class Steps {
     switch (fields.path("step").asText()) {
       case "client" -> CLIENTS.put(fields.path("client").asText(), connect(fields));
       case "use" -> amounts.toMap().forEach(scope.hold::use);
+      case "estimate" -> scope.hold.estimate(amounts);
+      case "set" -> scope.hold.set(amounts);
+      case "chat" -> {
+        Stream<?> stream = chat(scope.hold, fields);
+        REPLIES.put(fields.path("stream").asText(), new Reply(stream, stream.iterator()));
+      }
+      case "hang_up" -> REPLIES.get(fields.path("stream").asText()).stream.close();
+      case "read" -> {
+        return read(REPLIES.get(fields.path("stream").asText()).chunks, fields.path("count").asInt());
+      }
       case "end" -> {
         scope.work.complete("ok");
         return scope.ended.join();
@@ -99,6 +116,10 @@ final class Steps {
     if (fields.has("after_ms")) {
       terms = terms.uncheckedAfter(Duration.ofMillis(fields.path("after_ms").asLong()));
     }
+    if (fields.has("model")) {
+      var prices = new PriceList("money", "v1", Map.of("large", amounts(fields.path("per_million"))));
+      terms = terms.priced(prices.of(fields.path("model").asText())).growingBy(amounts(fields.path("grow_by")));
+    }
     var began = new CompletableFuture<Reservation>();
     var work = new CompletableFuture<String>();
     Function<Reservation, CompletionStage<String>> start =
@@ -114,6 +135,40 @@ final class Steps {
     Reservation hold = began.join();
     SCOPES.put(fields.path("scope").asText(), new Scope(hold, work, ended));
     return Map.of("result", hold.unchecked() ? "unchecked" : "checked", "key", hold.key());
+  }
+
+  private static Stream<ChatCompletionChunk> chat(Reservation hold, JsonNode fields) {
+    String prompt = fields.path("prompt").asText();
+    var openai = OpenAIOkHttpClient.builder().baseUrl(fields.path("url").asText()).apiKey("none").build();
+    var params =
+        ChatCompletionCreateParams.builder()
+            .model(fields.path("model").asText())
+            .addUserMessage(prompt)
+            .streamOptions(ChatCompletionStreamOptions.builder().includeUsage(true).build())
+            .build();
+    // As in clients/README.md.
+    var response = openai.chat().completions().createStreaming(params);
+    var call = new ModelCall(hold, prompt);
+    return hold.until(response.stream().onClose(response::close).peek(chunk -> {
+      chunk.choices().forEach(choice -> choice.delta().content().ifPresent(call::heard));
+      chunk.usage().ifPresent(usage -> call.used(usage.promptTokens(),
+          usage.promptTokensDetails().flatMap(it -> it.cachedTokens()).orElse(0L), usage.completionTokens()));
+    }));
+  }
+
+  private static String read(Iterator<?> chunks, int count) {
+    try {
+      for (int index = 0; index < count; index++, chunks.next()) {
+        if (!chunks.hasNext()) {
+          return "ended";
+        }
+      }
+      return "ok";
+    } catch (RefusedException e) {
+      return "stopped";
+    } catch (com.openai.errors.OpenAIException e) {
+      return "failed";
+    }
   }
 
   private static String resultOf(RuntimeException failure) {

@@ -17,6 +17,16 @@
       <version>2.23.0</version>
     </dependency>
     <dependency>
+      <groupId>com.openai</groupId>
+      <artifactId>openai-java</artifactId>
+      <version>4.109.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.opentelemetry</groupId>
+      <artifactId>opentelemetry-sdk-testing</artifactId>
+      <version>1.68.0</version>
+    </dependency>
+    <dependency>
       <!-- What Spring Boot 3 pins, and the client cannot run on. -->
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>

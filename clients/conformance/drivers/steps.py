@@ -8,11 +8,13 @@ import sys
 from contextlib import AsyncExitStack, suppress
 from typing import Any
 
-from tallyhall import AsyncClient, Client, Refused, Unchecked
+import httpx
+from tallyhall import AsyncClient, Client, ModelCall, PriceList, Refused, Unchecked
 
 IS_ASYNC = sys.argv[1:] == ["async"]
 clients: dict[str, Any] = {}
 scopes: dict[str, tuple[Any, AsyncExitStack]] = {}
+streams: dict[str, Any] = {}
 
 
 async def finish(result: Any) -> Any:
@@ -41,6 +43,9 @@ async def open_scope(client: Any, fields: Any) -> object:
     enter = stack.enter_async_context if IS_ASYNC else stack.enter_context
     reservation = client.reservation if fields.get("plain") else client.stream_reservation
     try:
+        if "model" in fields:
+            prices = PriceList("money", "v1", {"large": fields["per_million"]})
+            options |= {"prices": prices.of(fields["model"]), "grow_by": fields.get("grow_by")}
         hold = await finish(enter(reservation(fields["workspace"], fields["amounts"], **options)))
     except Refused as refused:
         return {"result": refused.answer.status}
@@ -50,11 +55,41 @@ async def open_scope(client: Any, fields: Any) -> object:
     return {"result": "unchecked" if hold.unchecked else "checked", "key": hold.key}
 
 
+async def chat(hold: Any, fields: Any) -> object:
+    import openai
+
+    sdk: Any = (openai.AsyncOpenAI if IS_ASYNC else openai.OpenAI)(
+        base_url=fields["url"], api_key="none"
+    )
+    messages = [{"role": "user", "content": fields["prompt"]}]
+    options = {"stream": True, "stream_options": {"include_usage": True}}
+    stream = await finish(
+        sdk.chat.completions.create(model=fields["model"], messages=messages, **options)
+    )
+    return hold.until(stream, ModelCall(hold, messages).openai)
+
+
+async def read(stream: Any, count: int) -> str:
+    try:
+        for _ in range(count):
+            if (await anext(stream, None) if IS_ASYNC else next(stream, None)) is None:
+                return "ended"
+    except Refused:
+        return "stopped"
+    except httpx.HTTPError:
+        return "failed"
+    return "ok"
+
+
 async def take_in_scope(hold: Any, stack: AsyncExitStack, fields: Any) -> object:
     match fields["step"]:
         case "use":
             for meter, amount in fields["amounts"].items():
                 hold.use(meter, amount)
+        case "estimate" | "set" as how:
+            getattr(hold, how)(fields["amounts"])
+        case "chat":
+            streams[fields["stream"]] = await chat(hold, fields)
         case "end":
             await stack.aclose()
         case "fail":
@@ -72,6 +107,12 @@ async def take(fields: Any) -> object:
             return "ok"
         case "open", _:
             return await open_scope(client, fields)
+        case "read", _:
+            return await read(streams[fields["stream"]], fields["count"])
+        case "hang_up", _:
+            stream = streams[fields["stream"]]
+            await finish(stream.aclose() if IS_ASYNC else stream.close())
+            return "ok"
         case _, None:
             try:
                 return await take_in_scope(*scopes[fields["scope"]], fields)

@@ -3,6 +3,7 @@ import type { Amounts } from "./answers.js";
 import { Calls } from "./calls.js";
 import { settleKept } from "./kept-bill.js";
 import type { ClientOptions, ScopeOptions } from "./options.js";
+import { Prices, priced } from "./prices.js";
 import { flatten } from "./request.js";
 import { Resender } from "./resender.js";
 import { RefusedError, type Settled, type Work } from "./reservation.js";
@@ -12,6 +13,17 @@ import { Spool } from "./spool.js";
 import { UnbilledError, unsettled } from "./unbilled.js";
 
 const GRACE_MS = 2_000;
+
+function pricedToReserve(prices: Prices, amounts: Amounts): Amounts {
+  if (!(prices instanceof Prices)) {
+    throw new TypeError("prices must come from a PriceList's `of`");
+  }
+  const kinds = checkedAmounts("amounts", amounts);
+  if (Object.hasOwn(kinds, prices.meter)) {
+    throw new RangeError(`${prices.meter} follows from the prices`);
+  }
+  return priced(prices, kinds);
+}
 
 /** A client of one cluster. Every call resolves to an answer, whatever the network does. */
 export class Client extends Calls {
@@ -47,7 +59,7 @@ export class Client extends Calls {
     if (typeof options !== "object" || typeof work !== "function") {
       throw new TypeError("withReservation takes a workspace, amounts, options and the work");
     }
-    const { signal, uncheckedAfterMs, ...rest } = flatten(options);
+    const { signal, uncheckedAfterMs, prices, growBy, ...rest } = flatten(options);
     signal?.throwIfAborted();
     const { key = "" } = rest;
     const refuse = (message: string) => {
@@ -59,11 +71,24 @@ export class Client extends Calls {
     if ("owner" in rest && rest.owner) {
       refuse("a scope takes no owner, since it never resumes a hold; give each try a new key");
     }
+    const reserved = prices === undefined ? amounts : pricedToReserve(prices, amounts);
+    if (prices) {
+      rest.labels = {
+        ...flatten(Object(rest.labels)),
+        model: prices.model,
+        price_version: prices.version,
+      };
+    }
+    const steps = growBy === undefined ? {} : checkedAmounts("growBy", growBy);
+    if (Object.keys(steps).some((meter) => !(meter in reserved) || meter === prices?.meter)) {
+      throw new RangeError("growBy can name only meters that the work counts");
+    }
     const fallback =
       uncheckedAfterMs === undefined
         ? undefined
-        : this.#fallback(uncheckedAfterMs, amounts, rest.key);
-    return new Scope(this.#resender, workspace, amounts, rest, fallback).run(amounts, work, signal);
+        : this.#fallback(uncheckedAfterMs, reserved, rest.key);
+    const scope = new Scope(this.#resender, workspace, reserved, rest, { fallback, prices, steps });
+    return scope.run(reserved, work, signal);
   }
 
   #fallback(waitMs: number, amounts: Amounts, key?: string): Fallback {
@@ -100,11 +125,8 @@ export class Client extends Calls {
     if (typeof work !== "function") {
       throw new TypeError("withStreamReservation takes a workspace, amounts, options and the work");
     }
-    const meters = Object.keys(flatten(Object(amounts)));
     return this.withReservation(workspace, amounts, options, (hold) => {
-      for (const meter of meters) {
-        hold.use(meter, 0);
-      }
+      hold.set({});
       return work(hold);
     });
   }

@@ -1,4 +1,5 @@
 import type { Amounts, Labels, Per, Period } from "./answers.js";
+import type { Prices } from "./prices.js";
 
 export interface ClientOptions {
   /** A bearer token. */
@@ -75,6 +76,10 @@ export interface ScopeOptions extends Omit<ReserveOptions, "finishOnly" | "owner
   signal?: AbortSignal;
   /** The work may run without a decision once it has waited this long. It takes no `key` then. */
   uncheckedAfterMs?: number;
+  /** Adds a money meter, and the labels `model` and `price_version`. */
+  prices?: Prices;
+  /** Grows the hold in such steps as the work needs, and stops the work if it cannot. */
+  growBy?: Amounts;
 }
 
 export interface UsageOptions {

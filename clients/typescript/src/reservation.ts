@@ -1,4 +1,13 @@
-import type { Decision, Extension, Recording, Report, Settlement, Usage } from "./answers.js";
+import type {
+  Amounts,
+  Decision,
+  Extension,
+  Recording,
+  Report,
+  Settlement,
+  Usage,
+} from "./answers.js";
+import type { Source } from "./kept-open.js";
 
 export type Settled = Settlement | Recording | Report;
 export type Work<T> = (hold: Reservation) => T | Promise<T>;
@@ -40,6 +49,19 @@ export interface Reservation {
    * `signal` has aborted, it throws `RefusedError` after adding.
    */
   use(meter: string, amount: number): void;
+  /** The exact totals so far, with any money. */
+  readonly totals: Amounts;
+  /** What would be billed if the work ended now. */
+  readonly estimated: Amounts;
+  /** Totals that are billed at the end, unless `set` replaces them. It throws as `use` does. */
+  estimate(totals: Amounts): void;
+  /** Exact totals of work that is done. They replace estimates, and lower no exact total. */
+  set(totals: Amounts): void;
+  /**
+   * The same chunks, each shown to `each`. The scope outlasts its work until they end, fail or are
+   * cancelled, and `signal` then aborts.
+   */
+  until<T>(stream: Source<T>, each?: (chunk: T) => unknown): ReadableStream<T>;
   /** Keeps the hold for at least `ttlMs` from now, or throws `RefusedError`. */
   extend(ttlMs: number): Promise<void>;
 }

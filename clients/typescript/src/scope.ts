@@ -1,13 +1,16 @@
-import { amountOf, beyond, exceeds, mapAmounts } from "./amounts.js";
+import { amountOf, beyond, checkedAmounts, exceeds, highest } from "./amounts.js";
 import type { Amounts, Decision, Extension, Rejected, Usage } from "./answers.js";
 import { Calls } from "./calls.js";
 import type { KeptBill } from "./kept-bill.js";
+import { keptOpen, type Source } from "./kept-open.js";
 import type { ReserveOptions } from "./options.js";
+import type { Prices } from "./prices.js";
 import { type AnyAnswer, isBilled, isUndecided, undecided } from "./replies.js";
 import { type Call, flatten, newKey } from "./request.js";
 import { resendInRounds } from "./resend-round.js";
 import type { Resender } from "./resender.js";
 import { RefusedError, type Reservation, type Settled, type Work } from "./reservation.js";
+import { Room } from "./room.js";
 import { unlessAborted, unrefTimer } from "./runtime.js";
 import { detailsOf, ScopeLog } from "./scope-log.js";
 import type { Spool } from "./spool.js";
@@ -31,6 +34,8 @@ const GUARD_MS = 200;
 /** The spool takes over a final report that has had no answer for this long. */
 const SPOOLED_BILL_MS = 1_000;
 
+const GROWTH_MS = 10_000;
+
 /** The work may start unchecked after that wait. */
 export interface Fallback {
   spool: Spool;
@@ -50,8 +55,10 @@ export class Scope implements Reservation {
   unbilled: Bill[] = [];
   unchecked = false;
   readonly #fallback?: Fallback;
-  /** What the work may use. */
-  #room: Amounts;
+  readonly #room: Room;
+  /** The work, and each stream that it has returned. */
+  #parts = 1;
+  #hasStreams = false;
   /** The totals in the spool, until the cluster has them. */
   #spooled?: Amounts;
   #isSpooled = false;
@@ -77,7 +84,7 @@ export class Scope implements Reservation {
     workspace: string,
     amounts: Amounts,
     options: ReserveOptions,
-    fallback?: Fallback,
+    { fallback, prices, steps }: { fallback?: Fallback; prices?: Prices; steps: Amounts },
   ) {
     const { firstSentAt = new Date(), ttlMs = 60_000 } = options;
     // The cluster bills a hold's highest total, so no other scope may ever get this one.
@@ -86,9 +93,9 @@ export class Scope implements Reservation {
     this.#options = { ...options, key: this.key, owner, firstSentAt };
     this.#ttlMs = ttlMs;
     this.#log = new ScopeLog(workspace, this.key, flatten(Object(amounts)), detailsOf(options));
-    this.#tally = new Tally(this.#log);
+    this.#tally = new Tally(this.#log, prices);
     this.#reported = this.#tally.totals;
-    this.#room = this.#log.reserved;
+    this.#room = new Room(this.#log.reserved, steps, prices);
     this.#fallback = fallback;
   }
 
@@ -110,33 +117,72 @@ export class Scope implements Reservation {
     return [...this.#log.lines.values(), ...due].map((line) => JSON.stringify(line));
   }
 
+  get totals(): Amounts {
+    return { ...this.#tally.totals };
+  }
+
+  get estimated(): Amounts {
+    return { ...this.#tally.estimated() };
+  }
+
   use(meter: string, amount: number): void {
-    const { totals, hasEnded } = this.#tally;
-    if (hasEnded) {
-      throw new Error("the reservation is already settled");
-    }
-    if (!Object.keys(totals).includes(meter)) {
-      throw new RangeError(`${meter} was not reserved`);
-    }
     if (!Number.isSafeInteger(amount) || amount < 0) {
       throw new RangeError(`amount must be a whole number from 0, not ${amount}`);
     }
-    const total = (totals[meter] ?? 0) + amount;
-    if (!Number.isSafeInteger(total)) {
-      throw new RangeError(`the total used must be at most ${Number.MAX_SAFE_INTEGER}`);
-    }
-    [this.#tally.totals, this.#tally.counts] = [{ ...totals, [meter]: total }, true];
+    this.#tally.count({ [meter]: amountOf(this.#tally.totals, meter) + amount }, true);
+    this.#goOn();
+  }
+
+  estimate(totals: Amounts): void {
+    this.#tally.estimate(checkedAmounts("totals", totals));
+    this.#goOn();
+  }
+
+  set(totals: Amounts): void {
+    this.#tally.count(checkedAmounts("totals", totals));
     this.#stillWorking();
-    this.#makeRoom(this.#tally.totals);
+  }
+
+  until<T>(stream: Source<T>, each?: (chunk: T) => unknown): ReadableStream<T> {
+    if (this.#tally.hasEnded) {
+      throw new Error("the reservation is already settled");
+    }
+    const room = async () => {
+      this.#stillWorking();
+      while (this.#room.growth && this.#room.isShort()) {
+        await this.#room.growth;
+      }
+      this.signal.throwIfAborted();
+    };
+    const end = async (succeeded: boolean) => {
+      if (--this.#parts === 0 && !this.#tally.hasEnded) {
+        await this.#end(succeeded);
+      }
+    };
+    const kept = keptOpen(stream, each, { signal: this.signal, room, end });
+    [this.#parts, this.#hasStreams] = [this.#parts + 1, true];
+    return kept;
+  }
+
+  #goOn(): void {
+    this.#stillWorking();
+    this.#makeRoom();
     this.signal.throwIfAborted();
   }
 
-  /** Unchecked work beyond its amounts takes more of the cap, or is stopped. */
-  #makeRoom(need: Amounts): void {
-    if (this.unchecked && exceeds(need, this.#room)) {
-      const more = beyond(need, this.#room);
-      if (this.#fallback?.spool.allowance.take(this.key, more)) {
-        this.#room = mapAmounts(this.#room, (n, meter) => n + amountOf(more, meter));
+  /** Grows the hold, or for unchecked work its share of the cap. Otherwise the work stops. */
+  #makeRoom(): void {
+    const room = this.#room;
+    room.need = this.#tally.estimated();
+    if (this.signal.aborted || this.#tally.hasEnded) {
+      return;
+    }
+    const wanted = !this.unchecked && room.wanted();
+    if (wanted) {
+      room.growth = this.#grow(wanted);
+    } else if (this.unchecked && exceeds(room.need, room.size)) {
+      if (this.#takesFromCap(room.need)) {
+        room.size = highest(room.size, room.need);
       } else {
         const why = "the cluster is away, and this process may do no more unchecked work";
         this.#stop.abort(
@@ -144,6 +190,33 @@ export class Scope implements Reservation {
         );
       }
     }
+  }
+
+  #takesFromCap(size: Amounts): boolean {
+    const spool = this.#fallback?.spool;
+    if (!spool || spool.denials.isClosed(this.#log.workspace, this.#log.details)) {
+      return false;
+    }
+    return spool.allowance.take(this.key, beyond(size, this.#room.size));
+  }
+
+  async #grow(hold: Amounts): Promise<void> {
+    const tally = this.#tally;
+    tally.sent = tally.totals;
+    const calls = this.#calls(Math.min(this.#fallback?.waitMs ?? GROWTH_MS, GROWTH_MS));
+    const answer = await calls.report(this.#log.workspace, this.key, tally.totals, {
+      ttlMs: this.#ttlMs,
+      hold,
+    });
+    const hasGrown =
+      answer.status === "reported"
+        ? answer.grown
+        : isUndecided(answer) && !tally.hasEnded && this.#takesFromCap(hold);
+    if (!hasGrown && this.#room.isShort() && !tally.hasEnded) {
+      this.#stop.abort(new RefusedError("the work must stop, since its hold cannot grow", answer));
+    }
+    this.#room.endGrowth(hasGrown ? hold : undefined);
+    this.#makeRoom();
   }
 
   async extend(ttlMs: number): Promise<void> {
@@ -176,6 +249,9 @@ export class Scope implements Reservation {
       await this.#end(false);
       throw failure;
     }
+    if (--this.#parts > 0) {
+      return result;
+    }
     await this.#end(true);
     if (!isBilled(this.settlement) && !this.#isSpooled) {
       throw new RefusedError("the hold was not settled", this.settlement as Settled);
@@ -196,6 +272,7 @@ export class Scope implements Reservation {
       followingUp.delete(this);
       tally.covered = isOpen(answer) ? undefined : tally.totals;
     }
+    tally.adoptEstimates();
     for (const counted = tally.totals; tally.isDue(counted); ) {
       if (this.#fallback && tally.bill(tally.nextTotals()).call === "report") {
         await this.#billOrSpool(this.#fallback.spool);
@@ -218,6 +295,7 @@ export class Scope implements Reservation {
 
   /** Logs all that is counted and not known to be billed. */
   giveUp(why: string): void {
+    this.#tally.adoptEstimates();
     for (const { call, key } of this.#tally.due()) {
       if (this.#fallback && call === "report") {
         void this.#leaveToSpool(this.#fallback.spool, this.#tally.totals);
@@ -233,7 +311,7 @@ export class Scope implements Reservation {
       return false;
     }
     this.#recordKey = await recordKey(this.key);
-    this.unchecked = spool.allowance.take(this.key, this.#room);
+    this.unchecked = spool.allowance.take(this.key, this.#room.size);
     if (this.unchecked) {
       [this.#extendAt, this.#log.admittedAt] = [Number.POSITIVE_INFINITY, new Date()];
     }
@@ -325,6 +403,9 @@ export class Scope implements Reservation {
 
   #end(succeeded: boolean, resendMs?: number): Promise<void> {
     this.#tally.end(succeeded);
+    if (this.#hasStreams) {
+      this.#stop.abort();
+    }
     clearTimeout(this.#timer);
     if (this.#timer && !this.#tally.releases) {
       this.#extendUntilSettled(this.#extendAt);

@@ -1,5 +1,6 @@
 import { beyond, exceeds, highest, mapAmounts } from "./amounts.js";
 import type { Amounts, Decision, Extension, Rejected } from "./answers.js";
+import { type Prices, priced } from "./prices.js";
 import { isBilled } from "./replies.js";
 import type { Call } from "./request.js";
 import type { Settled } from "./reservation.js";
@@ -32,7 +33,12 @@ export class Tally {
   #nextRecordKey?: string;
   #firstSentAt?: string;
 
-  constructor(private readonly log: ScopeLog) {
+  #estimates?: Amounts;
+
+  constructor(
+    private readonly log: ScopeLog,
+    private readonly prices?: Prices,
+  ) {
     this.totals = this.covered = this.sent = mapAmounts(log.reserved, () => 0);
   }
 
@@ -47,7 +53,53 @@ export class Tally {
     }
   }
 
+  /** Exact totals, which never fall. */
+  count(totals: Amounts, keepsEstimates = false): void {
+    this.#check(totals);
+    [this.totals, this.counts] = [priced(this.prices, highest(this.totals, totals)), true];
+    if (this.#estimates && !keepsEstimates) {
+      this.#estimates = mapAmounts(this.#estimates, (n, meter) =>
+        Object.hasOwn(totals, meter) ? 0 : n,
+      );
+    }
+  }
+
+  estimate(totals: Amounts): void {
+    this.#check(totals);
+    [this.#estimates, this.counts] = [{ ...this.#estimates, ...totals }, true];
+  }
+
+  estimated(): Amounts {
+    return this.#estimates
+      ? priced(this.prices, highest(this.totals, this.#estimates))
+      : this.totals;
+  }
+
+  /** For a bill, after which exact totals can only add. */
+  adoptEstimates(): void {
+    [this.totals, this.#estimates] = [this.estimated(), undefined];
+  }
+
+  #check(totals: Amounts): void {
+    if (this.hasEnded) {
+      throw new Error("the reservation is already settled");
+    }
+    for (const [meter, total] of Object.entries(totals)) {
+      if (!Object.hasOwn(this.totals, meter)) {
+        throw new RangeError(`${meter} was not reserved`);
+      }
+      if (!Number.isSafeInteger(total)) {
+        throw new RangeError(`the total used must be at most ${Number.MAX_SAFE_INTEGER}`);
+      }
+      if (meter === this.prices?.meter) {
+        throw new RangeError(`${meter} follows from the prices`);
+      }
+    }
+    this.prices?.cost(highest(this.estimated(), totals));
+  }
+
   end(succeeded: boolean): void {
+    this.adoptEstimates();
     if (succeeded && !this.counts) {
       this.totals = this.log.reserved;
     }

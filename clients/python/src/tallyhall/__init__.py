@@ -22,6 +22,8 @@ from tallyhall._answers import (
 from tallyhall._async import AsyncClient
 from tallyhall._blocking import Client
 from tallyhall._calls import subject_key
+from tallyhall._models import ModelCall
+from tallyhall._prices import PriceList, Prices
 from tallyhall._reservations import AsyncReservation, Reservation
 from tallyhall._tally import record_key
 from tallyhall._unchecked import Unchecked
@@ -38,9 +40,12 @@ __all__ = [
     "HistoryRow",
     "Labels",
     "Limit",
+    "ModelCall",
     "Per",
     "Period",
     "Plan",
+    "PriceList",
+    "Prices",
     "Refused",
     "Reservation",
     "Status",

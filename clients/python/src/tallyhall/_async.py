@@ -17,6 +17,7 @@ from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
 from tallyhall._http.async_sender import AsyncSender, HttpxPool, Pool
 from tallyhall._http.direct_pool import DirectPool
+from tallyhall._prices import Prices
 from tallyhall._resending import Outcome, Steps
 from tallyhall._reservations import AsyncReservation, Awaited
 from tallyhall._scope import Scope
@@ -64,11 +65,14 @@ class AsyncClient(BaseClient[Awaited]):
         labels: Labels | None = None,
         include_usage: bool = False,
         unchecked_after: float | None = None,
+        prices: Prices | None = None,
+        grow_by: Amounts | None = None,
     ) -> AsyncIterator[AsyncReservation]:
         """Holds budget for a block. Raises `Refused` unless the hold is open, or is not settled.
 
         Of several blocks with one `key`, only one runs. With `unchecked_after`, the block may run
         without a decision once it has waited for that many seconds, as `Unchecked` describes.
+        `prices` adds a money meter, and `grow_by` grows the hold in such steps as the work needs.
         """
         options = {
             "ttl": ttl,
@@ -80,9 +84,11 @@ class AsyncClient(BaseClient[Awaited]):
         }
         # Running reports bypass the event loop, which the work may block. A transport needs it.
         sender = self._sender() if self._transport else self._blocking_sender()
-        scope = self._new_scope(sender.add, workspace, amounts, unchecked_after, **options)
+        scope = self._new_scope(
+            sender.add, workspace, amounts, unchecked_after, prices, grow_by, **options
+        )
         scope.needs_loop = self._transport is not None
-        hold = AsyncReservation(self, scope)
+        hold = AsyncReservation(self, scope, self._end)
         async with self._loop_kept_for(scope) if scope.needs_loop else nullcontext():
             try:
                 await self._drive(scope.reserve(), is_bounded=True)
@@ -93,9 +99,12 @@ class AsyncClient(BaseClient[Awaited]):
         try:
             yield hold
         except BaseException as failure:
-            await self._end(hold, scope, failure)
+            await self._end(scope, failure)
+            hold._check_settled(failure)
             raise
-        await self._end(hold, scope, None)
+        if scope.end_part():
+            await self._end(scope, None)
+            hold._check_settled(None)
 
     @asynccontextmanager
     async def stream_reservation(
@@ -110,6 +119,8 @@ class AsyncClient(BaseClient[Awaited]):
         labels: Labels | None = None,
         include_usage: bool = False,
         unchecked_after: float | None = None,
+        prices: Prices | None = None,
+        grow_by: Amounts | None = None,
     ) -> AsyncIterator[AsyncReservation]:
         """A `reservation` that counts from zero: it bills only what `use` adds up."""
         async with self.reservation(
@@ -122,6 +133,8 @@ class AsyncClient(BaseClient[Awaited]):
             labels=labels,
             include_usage=include_usage,
             unchecked_after=unchecked_after,
+            prices=prices,
+            grow_by=grow_by,
         ) as hold:
             hold._count_from_zero()
             yield hold
@@ -175,9 +188,7 @@ class AsyncClient(BaseClient[Awaited]):
         finally:
             has_reserved.set()
 
-    async def _end(
-        self, hold: AsyncReservation, scope: Scope, failure: BaseException | None
-    ) -> None:
+    async def _end(self, scope: Scope, failure: BaseException | None) -> None:
         if scope.pid != os.getpid():
             return
         try:
@@ -190,7 +201,6 @@ class AsyncClient(BaseClient[Awaited]):
             raise
         finally:
             _exit.hand_over(scope)
-        hold._check_settled(failure)
 
     async def _run(self, call: Call) -> Answer:
         self._check_not_closed()

@@ -2,22 +2,29 @@
 
 import os
 import time
-from collections.abc import Coroutine
+from collections.abc import AsyncIterable, Callable, Coroutine, Iterable
 from datetime import datetime
+from functools import partial
 from typing import Any, Generic
 
 from tallyhall import _exit
-from tallyhall._answers import MAX_AMOUNT, Answer, Refused, Usage
+from tallyhall._answers import Amounts, Answer, Refused, Usage, check_amounts
 from tallyhall._calls import Calls, Result
 from tallyhall._scope import REPORT_SECONDS, Scope
+from tallyhall._streams import AsyncStream, Chunk, Stream
 from tallyhall._threads import are_green
 
 Awaited = Coroutine[Any, Any, Answer]
 
 
 class _Hold(Generic[Result]):
-    def __init__(self, calls: Calls[Result], scope: Scope) -> None:
-        self._calls, self._scope = calls, scope
+    def __init__(
+        self,
+        calls: Calls[Result],
+        scope: Scope,
+        settle: Callable[[Scope, BaseException | None], Any],
+    ) -> None:
+        self._calls, self._scope, self._settle = calls, scope, partial(settle, scope)
         self._yield_at = time.monotonic() + REPORT_SECONDS
 
     @property
@@ -56,36 +63,64 @@ class _Hold(Generic[Result]):
         """With `include_usage`: as read after the reserve, and then after the settlement."""
         return self._scope.usage
 
+    @property
+    def totals(self) -> Amounts:
+        """The exact totals so far, with any money."""
+        return dict(self._scope.tally.totals)
+
+    @property
+    def estimated(self) -> Amounts:
+        """What would be billed if the work ended now."""
+        return dict(self._scope.tally.estimated())
+
     def use(self, meter: str, amount: int) -> None:
         """Adds to the bill. The total is reported within a second, in the background.
 
         If the work must stop, it raises `Refused` after adding.
         """
-        scope, tally = self._scope, self._scope.tally
-        if scope.pid != os.getpid():
-            raise RuntimeError("the reservation belongs to the process that made it")
-        if meter not in tally.totals:
-            raise ValueError(f"{meter} was not reserved")
         if type(amount) is not int or amount < 0:
             raise ValueError(f"amount must be a whole number from 0, not {amount!r}")
+        scope = self._own_scope()
         with scope.lock:
-            if tally.has_ended:
-                raise RuntimeError("the reservation is already settled")
-            if (total := tally.totals[meter] + amount) > MAX_AMOUNT:
-                raise ValueError(f"the total used must be at most {MAX_AMOUNT}, not {total}")
-            scope.still_working()
-            tally.totals, tally.counts = {**tally.totals, meter: total}, True
-            scope.make_room(tally.totals)
-        _exit.after_use(scope, amount)
-        if scope.stop:
-            raise Refused(*scope.stop.args)
+            scope.tally.count(
+                {meter: scope.tally.totals.get(meter, 0) + amount}, keeps_estimates=True
+            )
+            scope.make_room()
+        self._counted(amount)
+        scope.check_not_stopped()
+
+    def estimate(self, totals: Amounts) -> None:
+        """Totals that are billed at the end, unless `set` replaces them. It raises as `use` does."""
+        check_amounts("totals", totals)
+        scope = self._own_scope()
+        with scope.lock:
+            scope.tally.estimate(totals)
+            scope.make_room()
+        self._counted(sum(totals.values()))
+        scope.check_not_stopped()
+
+    def set(self, totals: Amounts) -> None:
+        """Exact totals of work that is done. They replace estimates, and lower no exact total."""
+        check_amounts("totals", totals)
+        with self._own_scope().lock:
+            self._scope.tally.count(totals)
+        self._counted(sum(totals.values()))
+
+    def _own_scope(self) -> Scope:
+        if self._scope.pid != os.getpid():
+            raise RuntimeError("the reservation belongs to the process that made it")
+        return self._scope
+
+    def _counted(self, amount: int) -> None:
+        self._scope.still_working()
+        _exit.after_use(self._scope, amount)
         # A green thread that only computes would keep the reports from being sent.
         if are_green() and time.monotonic() > self._yield_at:
             time.sleep(0.001)
             self._yield_at = time.monotonic() + 0.025
 
     def _count_from_zero(self) -> None:
-        self.use(next(iter(self._scope.tally.totals)), 0)
+        self.set({})
 
     def _extended(self, answer: Answer) -> None:
         if answer.status != "extended":
@@ -107,6 +142,12 @@ class Reservation(_Hold[Answer]):
     In a generator that is dropped, the block ends when the collector closes it.
     """
 
+    def until(
+        self, stream: Iterable[Chunk], each: Callable[[Chunk], object] | None = None
+    ) -> Stream[Chunk]:
+        """The same chunks, each shown to `each`. The scope outlasts its block until they end."""
+        return Stream(self._scope, stream, each, self._settle)
+
     def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
         if not self.unchecked:
@@ -115,6 +156,12 @@ class Reservation(_Hold[Answer]):
 
 class AsyncReservation(_Hold[Awaited]):
     """As `Reservation`. A task that is cancelled still settles."""
+
+    def until(
+        self, stream: AsyncIterable[Chunk], each: Callable[[Chunk], object] | None = None
+    ) -> AsyncStream[Chunk]:
+        """The same chunks, each shown to `each`. The scope outlasts its block until they end."""
+        return AsyncStream(self._scope, stream, each, self._settle)
 
     async def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""

@@ -18,7 +18,9 @@ from tallyhall._call import Call
 from tallyhall._calls import BUILD
 from tallyhall._generators import collect_if_quiet, is_in_generator
 from tallyhall._kept_bill import KeptBill
+from tallyhall._prices import Prices
 from tallyhall._resending import Resender, Steps
+from tallyhall._room import Room
 from tallyhall._runner import Send, background
 from tallyhall._scope_log import DETAILS, ScopeLog
 from tallyhall._spool import Spool
@@ -36,6 +38,7 @@ _MAX_FOLLOW_UPS = 10_000
 _MIN_EXTENSION_SECONDS = 0.25
 # If these are all slow, the time to live is shorter than a round trip.
 _MAX_CONFIRMATIONS = 3
+_GROWTH_SECONDS = 10.0
 _RESEND_PAUSE_SECONDS, _RESEND_SECONDS = 1.0, 3_600.0
 
 unsettled: set["Scope"] = set()
@@ -50,20 +53,24 @@ class Scope:
         reserve: Call,
         spool: Spool | None = None,
         wait: float = math.inf,
+        prices: Prices | None = None,
+        grow_by: Amounts | None = None,
     ):
         """`send` serves the background. With a spool, the work may start unchecked after `wait`."""
         self._spool, self._wait = spool, wait
         self.unchecked = self.is_spooled = False
         # Why the work must stop.
         self.stop: Refused | None = None
-        # What the work may use, and the totals in the spool.
-        self._room: Amounts = reserve.body["amounts"]
+        self.room = Room(reserve.body["amounts"], grow_by or {}, prices)
+        # The block, and each stream that it has returned.
+        self._parts = 1
+        # The totals in the spool, until the cluster has them.
         self._spooled: Amounts | None = None
         self.resender, self.send, self.pid = resender, send, os.getpid()
         self.workspace, self.key = reserve.body["workspace"], reserve.body["key"]
         details = {name: reserve.body[name] for name in DETAILS if name in reserve.body}
         self.log = ScopeLog(self.workspace, self.key, reserve.body["amounts"], details)
-        self.tally = Tally(self.log)
+        self.tally = Tally(self.log, prices)
         # Reentrant, since the garbage collector can end a generator's scope on any thread.
         self.lock = threading.RLock()
         self.settlement: Answer | None = None
@@ -109,20 +116,66 @@ class Scope:
     def _start_unchecked(self) -> bool:
         if not (spool := self._spool) or spool.denials.is_closed(self._reserve):
             return False
-        if self.tally.has_ended or not spool.allowance.take(self.key, self._room):
+        if self.tally.has_ended or not spool.allowance.take(self.key, self.room.size):
             return False
         self.unchecked, self._follow_up, self._extend_at = True, None, math.inf
         self.tally.covered, self.log.admitted_at = None, datetime.now(UTC)
         return True
 
-    def make_room(self, need: Amounts) -> None:
-        """Unchecked work beyond its amounts takes more of the cap, or is stopped."""
-        if self._spool and self.unchecked and any((more := beyond(need, self._room)).values()):
-            if self._spool.allowance.take(self.key, more):
-                self._room = {meter: self._room[meter] + more[meter] for meter in more}
+    def make_room(self) -> None:
+        """Grows the hold, or for unchecked work its share of the cap. Otherwise the work stops."""
+        room = self.room
+        room.need = self.tally.estimated()
+        if self.stop or self.tally.has_ended:
+            return
+        if not self.unchecked:
+            if wanted := room.begin_growth():
+                self.tally.sent = self.tally.totals
+                background().start(self._grow(wanted, self.tally.totals), self.send)
+        elif any(beyond(room.need, room.size).values()):
+            if self._takes_from_cap(room.need):
+                room.size = {meter: max(n, room.need[meter]) for meter, n in room.size.items()}
             else:
                 why = "the cluster is away, and this process may do no more unchecked work"
                 self.stop = Refused("the work must stop", Answer("busy", self.key, why))
+
+    def _takes_from_cap(self, size: Amounts) -> bool:
+        if not self._spool or self._spool.denials.is_closed(self._reserve):
+            return False
+        return self._spool.allowance.take(self.key, beyond(size, self.room.size))
+
+    def _grow(self, wanted: Amounts, totals: Amounts) -> Steps[None]:
+        report = BUILD.report(self.workspace, self.key, totals, ttl=self._ttl, hold=wanted)
+        answer = yield from self._ask(report, min(self._wait, _GROWTH_SECONDS))
+        with self.lock:
+            is_away = answer.status in UNDECIDED and not self.tally.has_ended
+            has_grown = answer.grown or (is_away and self._takes_from_cap(wanted))
+            if not has_grown and self.room.is_short():
+                self.stop = Refused("the work must stop, since its hold cannot grow", answer)
+            self.room.end_growth(wanted if has_grown else None)
+            self.make_room()
+
+    def waits_for_room(self) -> bool:
+        """Raises `Refused` if the work must stop."""
+        with self.lock:
+            self.check_not_stopped()
+            return self.room.is_growing and self.room.is_short()
+
+    def check_not_stopped(self) -> None:
+        if self.stop:
+            raise Refused(*self.stop.args)
+
+    def add_stream(self) -> None:
+        with self.lock:
+            if self.tally.has_ended:
+                raise RuntimeError("the reservation is already settled")
+            self._parts, self.may_be_dropped = self._parts + 1, True
+
+    def end_part(self) -> bool:
+        """Whether the scope must end now."""
+        with self.lock:
+            self._parts -= 1
+            return not (self._parts or self.tally.has_ended) and self.pid == os.getpid()
 
     def still_working(self) -> None:
         with self.lock:
@@ -156,6 +209,8 @@ class Scope:
             if (answer := (yield from self._ask(call))).status in UNDECIDED:
                 return False
             tally.covered, self._follow_up = None if _is_open(answer) else tally.totals, None
+        with self.lock:
+            tally.adopt_estimates()
         counted = tally.totals
         while True:
             with self.lock:
@@ -229,6 +284,7 @@ class Scope:
     def give_up(self, why: str) -> None:
         """Logs all that is counted and not known to be billed."""
         with self.lock:
+            self.tally.adopt_estimates()
             for bill in self.due():
                 if self._spool and bill.call == "report":
                     self._leave_to_spool(self._spool, self.tally.totals)

@@ -6,7 +6,8 @@ import uuid
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
-from tallyhall._answers import Amounts, Answer, Bill
+from tallyhall._answers import MAX_AMOUNT, Amounts, Answer, Bill
+from tallyhall._prices import Prices, priced
 from tallyhall._scope_log import RECORD_PREFIX, ScopeLog, billed_by
 
 # The cluster may forget a key a day after its hold ends, and a bill is resent for an hour.
@@ -26,8 +27,9 @@ def was_released(answer: Answer) -> bool:
 class Tally:
     """The bill is a final report. Once the hold is gone or its key is old, the rest is recorded."""
 
-    def __init__(self, log: ScopeLog) -> None:
-        self._log = log
+    def __init__(self, log: ScopeLog, prices: Prices | None = None) -> None:
+        self._log, self._prices = log, prices
+        self._estimates: Amounts = {}
         self.totals: Amounts = dict.fromkeys(log.reserved, 0)
         self.counts = self.has_ended = self.releases = False
         # The totals that have been billed or given up on. None while an open hold needs its bill.
@@ -48,7 +50,41 @@ class Tally:
         elif was_released(answer):
             self._stored = dict.fromkeys(self.totals, 0)
 
+    def count(self, totals: Amounts, *, keeps_estimates: bool = False) -> None:
+        """Exact totals, which never fall."""
+        self._check(totals)
+        self.totals, self.counts = priced(self._prices, _highest(self.totals, totals)), True
+        if not keeps_estimates:
+            self._estimates = {m: n for m, n in self._estimates.items() if m not in totals}
+
+    def estimate(self, totals: Amounts) -> None:
+        self._check(totals)
+        self._estimates, self.counts = {**self._estimates, **totals}, True
+
+    def estimated(self) -> Amounts:
+        if not self._estimates:
+            return self.totals
+        return priced(self._prices, _highest(self.totals, self._estimates))
+
+    def adopt_estimates(self) -> None:
+        """For a bill, after which exact totals can only add."""
+        self.totals, self._estimates = self.estimated(), {}
+
+    def _check(self, totals: Amounts) -> None:
+        if self.has_ended:
+            raise RuntimeError("the reservation is already settled")
+        for meter, total in totals.items():
+            if meter not in self.totals:
+                raise ValueError(f"{meter} was not reserved")
+            if total > MAX_AMOUNT:
+                raise ValueError(f"the total used must be at most {MAX_AMOUNT}, not {total}")
+        if self._prices:
+            if self._prices.meter in totals:
+                raise ValueError(f"{self._prices.meter} follows from the prices")
+            self._prices.cost(_highest(self.estimated(), totals))
+
     def end(self, *, succeeded: bool) -> None:
+        self.adopt_estimates()
         if succeeded and not self.counts:
             self.totals = dict(self._log.reserved)
         self.releases = not (succeeded or self.counts)

@@ -124,6 +124,15 @@ final class ClientThread {
     return future;
   }
 
+  /** On a thread of its own if this one has ended, since work may outlive its client. */
+  synchronized void runSoon(Runnable task) {
+    if (users > 0) {
+      run.loop.execute(task);
+    } else {
+      new Thread(task, "tallyhall-client").start();
+    }
+  }
+
   Future<?> after(long ms, Runnable task) {
     return run.loop.schedule(task, Math.max(1, ms), MILLISECONDS);
   }

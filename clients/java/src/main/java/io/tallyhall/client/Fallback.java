@@ -29,11 +29,11 @@ final class Fallback {
   }
 
   void startUncheckedIfAllowed() {
-    unchecked = !spool.denials.isClosed(reserve) && take(reserve.amounts());
+    unchecked = take(reserve.amounts());
   }
 
   boolean take(Amounts more) {
-    return spool.allowance.take(reserve.key(), more);
+    return !spool.denials.isClosed(reserve) && spool.allowance.take(reserve.key(), more);
   }
 
   Future<?> guard(ClientThread thread, WorkTally tally, Amounts sent) {

@@ -20,6 +20,7 @@ final class HoldKeeper {
   /** A kill may lose a second of work, of which some is slack for a new leader and the way. */
   private static final long LOOK_MS = 700;
 
+  private static final long GROWTH_MS = 10_000;
   private static final long MIN_EXTENSION_GAP_MS = 250;
 
   /** A running report or an extension. */
@@ -48,18 +49,17 @@ final class HoldKeeper {
   private boolean isAbandoned;
   private boolean resting;
 
-  /** What the work may use. */
-  private Amounts room;
+  private final Room room;
 
   private volatile @Nullable RefusedException stop;
 
   HoldKeeper(
       TallyhallClient client, Decide reserve, ScopeTerms terms, @Nullable Fallback fallback) {
     this.fallback = fallback;
-    room = reserve.amounts();
+    room = new Room(reserve.amounts(), terms.step, terms::withMoney);
     this.client = client;
     this.reserve = reserve;
-    tally = new WorkTally(reserve.amounts());
+    tally = new WorkTally(reserve.amounts(), terms);
     opener = new HoldOpener(client, reserve);
     log = new ScopeLog(reserve);
     biller = new WorkBiller(client, reserve, tally, log, terms.withUsage, fallback);
@@ -102,31 +102,110 @@ final class HoldKeeper {
   }
 
   void use(String meter, long amount) {
+    count(() -> tally.use(meter, amount), amount > 0, true);
+  }
+
+  void estimate(Amounts totals) {
+    count(() -> tally.estimate(totals), !totals.isZero(), true);
+  }
+
+  void set(Amounts totals) {
+    count(() -> tally.set(totals), !totals.isZero(), false);
+  }
+
+  private void count(Runnable change, boolean hasWork, boolean goesOn) {
     synchronized (this) {
-      tally.use(meter, amount);
+      change.run();
       stillWorking(0);
       wakeIfOwing();
-      makeRoom(tally.totals());
+      if (goesOn) {
+        makeRoom();
+      }
     }
-    if (amount > 0 && client.scopes.billsEachUse) {
+    if (hasWork && client.scopes.billsEachUse) {
       client.scopes.bill(List.of(this));
     }
+    if (goesOn) {
+      checkNotStopped();
+    }
+  }
+
+  private void checkNotStopped() {
     RefusedException reason = stop;
     if (reason != null) {
       throw reason.again();
     }
   }
 
-  /** Unchecked work beyond its amounts takes more of the cap, or is stopped. */
-  private void makeRoom(Amounts need) {
-    if (fallback != null && fallback.unchecked && !need.beyond(room).isZero()) {
-      if (fallback.take(need.beyond(room))) {
-        room = room.atLeast(need);
+  /** Before a stream's next chunk. */
+  void awaitRoom() {
+    stillWorking(0);
+    for (var growth = neededGrowth(); growth != null; growth = neededGrowth()) {
+      var awaited = growth;
+      client.await(() -> awaited);
+    }
+    checkNotStopped();
+  }
+
+  private synchronized @Nullable CompletableFuture<?> neededGrowth() {
+    return room.isShort() ? room.growth : null;
+  }
+
+  /** Grows the hold, or for unchecked work its share of the cap. Otherwise the work stops. */
+  private void makeRoom() {
+    room.need = tally.estimated();
+    if (stop != null || tally.ended.isDone()) {
+      return;
+    } else if (!isUnchecked()) {
+      Amounts wanted = room.wanted();
+      if (wanted != null) {
+        grow(wanted);
+      }
+    } else if (!room.need.beyond(room.size).isZero()) {
+      if (takesFromCap(room.need)) {
+        room.size = room.size.atLeast(room.need);
       } else {
         String why = "the cluster is away, and this process may do no more unchecked work";
         stop(why, new Answer.Retry(Status.BUSY, why, 0, null));
       }
     }
+  }
+
+  private boolean takesFromCap(Amounts size) {
+    return fallback != null && fallback.take(size.beyond(room.size));
+  }
+
+  private void grow(Amounts wanted) {
+    if (resting) {
+      // Its hold has been billed, and the client's thread may have ended.
+      if (room.isShort()) {
+        stop("its hold has ended", new Answer.Closed(Status.EXPIRED, false));
+      }
+      return;
+    }
+    Amounts totals = tally.totals();
+    Decide report = opener.keepOpen(totals).growingTo(wanted);
+    long withinMs = Math.min(GROWTH_MS, fallback == null ? GROWTH_MS : fallback.waitMs);
+    CompletableFuture<Void> growth = new CompletableFuture<>();
+    room.growth = growth;
+    biller.key.sent(totals);
+    client
+        .decideForHoldWithin(report, withinMs)
+        .thenAccept(decision -> endGrowth(wanted, decision))
+        .whenComplete((nothing, failure) -> growth.complete(null));
+  }
+
+  private synchronized void endGrowth(Amounts wanted, Decision decision) {
+    boolean goesOn = !tally.ended.isDone();
+    boolean hasGrown =
+        decision.answer() instanceof Answer.Reported reported
+            ? Boolean.TRUE.equals(reported.grown())
+            : goesOn && decision.isUndecided() && takesFromCap(wanted);
+    if (goesOn && !hasGrown && room.isShort()) {
+      stop("its hold cannot grow", decision.answer());
+    }
+    room.endGrowth(hasGrown ? wanted : null);
+    makeRoom();
   }
 
   private synchronized void stop(String why, Answer answer) {
@@ -135,13 +214,19 @@ final class HoldKeeper {
           new RefusedException(
               "the work must stop, since " + why, new Decision(reserve.key(), answer, null));
       // The caller's callbacks must not run under this lock.
-      client.thread.after(0, () -> stopped.complete(null));
+      client.thread.runSoon(() -> stopped.complete(null));
     }
   }
 
   /** Work that has a thread to itself cannot be dropped, however long it is silent. */
   synchronized void neverAbandon() {
     abandonedAtMs = Long.MAX_VALUE;
+  }
+
+  /** The work has returned a stream, which its reader may drop. */
+  synchronized void mayAbandon() {
+    abandonedAtMs = abandonedAtMs == Long.MAX_VALUE ? Long.MIN_VALUE : abandonedAtMs;
+    stillWorking(0);
   }
 
   /** Work that has counted is abandoned once it is silent for longer than any of these times. */
@@ -159,6 +244,7 @@ final class HoldKeeper {
 
   /** Ends when the totals so far are billed or logged. The work may go on. */
   synchronized CompletableFuture<Void> billNow() {
+    tally.adoptEstimates();
     if (biller.onlyLogs) {
       biller.logOwed("an earlier bill had no answer");
       return completedFuture(null);

@@ -2,6 +2,7 @@ package io.tallyhall.client;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request.Decide;
@@ -12,7 +13,10 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,9 @@ public final class Reservation {
   private final TallyhallClient client;
   private final HoldKeeper keeper;
   private final Decision reserved;
+
+  /** The work, and each stream that it has returned. */
+  private final AtomicInteger parts = new AtomicInteger(1);
 
   @SuppressWarnings("FutureReturnValueIgnored") // An unused hold is released in the background.
   private Reservation(TallyhallClient client, HoldKeeper keeper, Decision reserved) {
@@ -94,6 +101,56 @@ public final class Reservation {
     keeper.use(meter, amount);
   }
 
+  /** The exact totals so far, with any money. */
+  public Amounts totals() {
+    return keeper.tally.totals();
+  }
+
+  /** What would be billed if the work ended now. */
+  public Amounts estimated() {
+    return keeper.tally.estimated();
+  }
+
+  /**
+   * Totals that are billed at the end, unless {@link #set} replaces them. It throws as {@link #use}
+   * does.
+   */
+  public void estimate(Amounts totals) {
+    keeper.estimate(totals);
+  }
+
+  /** Exact totals of work that is done. They replace estimates, and lower no exact total. */
+  public void set(Amounts totals) {
+    keeper.set(totals);
+  }
+
+  /**
+   * The same chunks. The scope outlasts its work until they end or fail, or the stream is closed.
+   */
+  public <T> Stream<T> until(Stream<T> stream) {
+    keeper.tally.checkNotEnded();
+    KeptOpen<T> kept = new KeptOpen<>(stream, keeper::awaitRoom, this::endStream);
+    parts.incrementAndGet();
+    return kept.stream();
+  }
+
+  private void endStream(boolean succeeded) {
+    if (parts.decrementAndGet() == 0) {
+      CompletableFuture<?> settled = keeper.end(succeeded);
+      if (!client.thread.isCurrent()) {
+        settled.join();
+      }
+    }
+  }
+
+  private CompletableFuture<?> endWork() {
+    if (parts.decrementAndGet() == 0) {
+      return settle(true);
+    }
+    keeper.mayAbandon();
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Keeps the hold for at least {@code ttl} from now, or throws {@link RefusedException}. */
   public void extend(Duration ttl) {
     client.await(() -> extendAsync(ttl));
@@ -127,7 +184,7 @@ public final class Reservation {
   }
 
   Reservation countingFromZero() {
-    use(keeper.reserve.amounts().meter(0), 0);
+    set(Amounts.NONE);
     return this;
   }
 
@@ -146,7 +203,7 @@ public final class Reservation {
       }
       throw failure;
     }
-    hold.commit();
+    client.await(hold::endWork);
     return result;
   }
 
@@ -155,7 +212,13 @@ public final class Reservation {
   static <T> CompletableFuture<T> runAsync(
       TallyhallClient client, HoldKeeper keeper, Function<Reservation, CompletionStage<T>> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    result.whenComplete((value, failure) -> keeper.billNow());
+    AtomicBoolean hasReturned = new AtomicBoolean();
+    result.whenComplete(
+        (value, failure) -> {
+          if (!hasReturned.get()) {
+            keeper.billNow();
+          }
+        });
     keeper
         .reserved
         .thenApply(
@@ -167,6 +230,7 @@ public final class Reservation {
               return new Reservation(client, keeper, decision);
             })
         .thenCompose(hold -> hold.settleAfter(work))
+        .whenComplete((value, e) -> hasReturned.set(e == null))
         .handle((value, e) -> e == null ? result.complete(value) : result.completeExceptionally(e));
     return result;
   }
@@ -174,7 +238,7 @@ public final class Reservation {
   private <T> CompletableFuture<T> settleAfter(Function<Reservation, CompletionStage<T>> work) {
     CompletableFuture<T> ran = CompletableFuture.completedFuture(this).thenCompose(work);
     return ran.handle((value, failure) -> failure == null)
-        .thenCompose(ok -> (ok ? settle(true) : keeper.end(false)).thenCompose(settled -> ran));
+        .thenCompose(ok -> (ok ? endWork() : keeper.end(false)).thenCompose(settled -> ran));
   }
 
   private CompletableFuture<Decision> settle(boolean succeeded) {

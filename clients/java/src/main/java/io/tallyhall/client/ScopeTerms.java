@@ -7,6 +7,8 @@ import io.tallyhall.api.Party;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Rules;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,8 @@ public final class ScopeTerms {
   private Labels labels = Labels.NONE;
   private long ttlMs = Rules.DEFAULT_TTL_MS;
   boolean withUsage;
+  @Nullable Prices prices;
+  Amounts step = Amounts.NONE;
 
   /** 0 if the scope fails closed. */
   long waitMs;
@@ -60,13 +64,36 @@ public final class ScopeTerms {
     return changed(copy -> copy.waitMs = wait.toMillis());
   }
 
+  /** Adds a money meter, and the labels {@code model} and {@code price_version}. */
+  public ScopeTerms priced(Prices newPrices) {
+    return changed(copy -> copy.prices = newPrices);
+  }
+
+  /** Grows the hold in such steps as the work needs, and stops the work if it cannot. */
+  public ScopeTerms growingBy(Amounts newStep) {
+    return changed(copy -> copy.step = newStep);
+  }
+
+  Amounts withMoney(Amounts totals) {
+    return prices == null ? totals : prices.applyTo(totals);
+  }
+
   Decide reserve() {
     if (key != null && waitMs > 0) {
       throw new InvalidRequestException(
           "a scope with a key of yours cannot run unchecked: two tries might run");
     }
     String itsKey = key == null ? TallyhallClient.newKey(party) : key;
-    return Decide.reserve(workspace, itsKey, amounts, ttlMs).by(party).labelled(labels);
+    Amounts reserved = withMoney(amounts);
+    Rules.check(
+        step.toMap().keySet().stream().allMatch(reserved::has),
+        "growingBy can name only meters that the work counts");
+    Map<String, String> all = new HashMap<>(labels.toMap());
+    if (prices != null) {
+      prices.checkNotIn(amounts.atLeast(step));
+      all.putAll(Map.of("model", prices.model(), "price_version", prices.version()));
+    }
+    return Decide.reserve(workspace, itsKey, reserved, ttlMs).by(party).labelled(Labels.of(all));
   }
 
   private ScopeTerms changed(Consumer<ScopeTerms> change) {
@@ -77,6 +104,8 @@ public final class ScopeTerms {
     copy.ttlMs = ttlMs;
     copy.withUsage = withUsage;
     copy.waitMs = waitMs;
+    copy.prices = prices;
+    copy.step = step;
     change.accept(copy);
     return copy;
   }
