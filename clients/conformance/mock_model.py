@@ -8,7 +8,7 @@ from typing import Any
 
 # The chunks of text, and the output tokens in the last chunk, if there is one.
 REPLIES = {
-    "whole": (3, 7), "small": (3, 7), "large": (3, 7), "long": (40, 40), "silent": (3, None),
+    "whole": (3, 7), "long": (40, 40), "silent": (3, None),
     "stalls": (3, None), "breaks": (3, None), "endless": (200, None),
 }  # fmt: skip
 
@@ -34,10 +34,10 @@ class _Handler(BaseHTTPRequestHandler):
         caller, how = self.path.split("/")[1], body["model"]
         self.close_connection = True
         self.send_response(200)
-        self.send_header("Connection", "close")
-        self.send_header(
-            "Content-Type", "text/event-stream" if body.get("stream") else "application/json"
-        )
+        # Node.js would take a reply that says this for whole, however it ends.
+        if how != "breaks":
+            self.send_header("Connection", "close")
+        self.send_header("Content-Type", "text/event-stream")
         self.send_header("Transfer-Encoding", "chunked")
         self.end_headers()
         with suppress(ConnectionError):
@@ -57,11 +57,6 @@ class _Handler(BaseHTTPRequestHandler):
         def send(**fields: object) -> None:
             self._write(f"data: {json.dumps(head | fields)}\n\n")
 
-        if not body.get("stream"):
-            message = {"role": "assistant", "content": "word" * chunks}
-            choices = [{"index": 0, "message": message, "finish_reason": "stop"}]
-            self._write(json.dumps(head | {"choices": choices, "usage": usage}))
-            return self._write("")
         for _ in range(chunks):
             send(choices=[{"index": 0, "delta": {"content": "word"}, "finish_reason": None}])
         if how in ("stalls", "endless"):

@@ -23,6 +23,13 @@
       <!-- It goes into the jar, so users get neither it nor its Netty as dependencies. -->
       <optional>true</optional>
     </dependency>
+    <dependency>
+      <groupId>io.opentelemetry</groupId>
+      <artifactId>opentelemetry-api</artifactId>
+      <version>1.68.0</version>
+      <!-- Only for OpenTelemetryTracer, whose users have it already. -->
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -4,6 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.openai.client.okhttp.OpenAIOkHttpClient;
 import com.openai.models.chat.completions.*;
+import io.opentelemetry.api.trace.*;
+import io.opentelemetry.sdk.testing.exporter.InMemorySpanExporter;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
 import io.tallyhall.api.*;
 import io.tallyhall.client.*;
 import java.io.IOException;
@@ -24,6 +28,10 @@ final class Steps {
   private static final Map<String, Scope> SCOPES = new HashMap<>();
 
   private static final Map<String, Reply> REPLIES = new HashMap<>();
+
+  private static final InMemorySpanExporter SPANS = InMemorySpanExporter.create();
+  private static final Tracer TRACER =
+      SdkTracerProvider.builder().addSpanProcessor(SimpleSpanProcessor.create(SPANS)).build().get("test");
 
   private record Reply(Stream<?> stream, Iterator<?> chunks) {}
 
@@ -74,6 +82,9 @@ final class Steps {
           return Map.of("result", resultOf(e));
         }
       }
+      case "trace" -> {
+        return trace(client, workspace, amounts, fields);
+      }
       case "charge" -> {
         return word(client.charge(workspace, party(fields), amounts).status());
       }
@@ -100,7 +111,7 @@ final class Steps {
       Path file = Path.of(fields.path("file").asText());
       settings = settings.withUnchecked(Unchecked.handedTo(bill -> append(file, bill), atMost));
     }
-    return new TallyhallClient(settings);
+    return new TallyhallClient(fields.has("traced") ? settings.withTracer(new OpenTelemetryTracer(TRACER)) : settings);
   }
 
   private static Object open(TallyhallClient client, JsonNode fields) {
@@ -169,6 +180,51 @@ final class Steps {
     } catch (com.openai.errors.OpenAIException e) {
       return "failed";
     }
+  }
+
+  private static Object trace(TallyhallClient client, String workspace, Amounts amounts, JsonNode fields) {
+    SPANS.reset();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int index = 0; index < fields.path("callers").asInt(); index++) {
+      String key = "caller " + index;
+      Span span = TRACER.spanBuilder(key).startSpan();
+      try (var current = span.makeCurrent()) {
+        CompletableFuture<?> call =
+            switch (fields.path("work").asText()) {
+              case "usage" -> client.sendAsync(new Request.ReadUsage(workspace, null));
+              case "scope" ->
+                  client.withStreamReservationAsync(
+                      ScopeTerms.of(workspace, amounts).withKey(key),
+                      hold -> {
+                        hold.use("tokens", 1);
+                        return awaitReport(hold);
+                      });
+              default -> client.decideAsync(Request.Decide.charge(workspace, key, amounts));
+            };
+        calls.add(call.thenRun(span::end));
+      }
+    }
+    calls.forEach(CompletableFuture::join);
+    return SPANS.getFinishedSpanItems().stream()
+        .map(
+            it -> {
+              Map<String, Object> attributes = new HashMap<>();
+              it.getAttributes().forEach((name, value) -> attributes.put(name.getKey(), value));
+              return Map.of(
+                  "id", it.getSpanId(),
+                  "parent", it.getParentSpanId(),
+                  "name", it.getName(),
+                  "attributes", attributes,
+                  "is_client", it.getKind() == SpanKind.CLIENT,
+                  "failed", it.getStatus().getStatusCode() == StatusCode.ERROR);
+            })
+        .toList();
+  }
+
+  private static CompletableFuture<Object> awaitReport(Reservation hold) {
+    return hold.logLines().stream().anyMatch(line -> !line.contains("answered"))
+        ? CompletableFuture.completedFuture(hold)
+        : new CompletableFuture<>().completeOnTimeout(hold, 50, TimeUnit.MILLISECONDS).thenCompose(it -> awaitReport(hold));
   }
 
   private static String resultOf(RuntimeException failure) {

@@ -1,10 +1,45 @@
 // Takes the tables' steps with the TypeScript client.
 import { appendFileSync } from "node:fs";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { context, SpanKind, SpanStatusCode } from "@opentelemetry/api";
+import { AsyncLocalStorageContextManager } from "@opentelemetry/context-async-hooks";
+import { BasicTracerProvider } from "@opentelemetry/sdk-trace-base";
 import { Client, meterAiSdk, meterOpenAi, PriceList, RefusedError } from "tallyhall";
 
 const FAILURE = new Error("the work failed");
 const [clients, scopes, streams] = [new Map(), new Map(), new Map()];
+
+const spans = [];
+const spanProcessors = [{ onStart() {}, onEnd: (span) => spans.push(span) }];
+const tracer = new BasicTracerProvider({ spanProcessors }).getTracer("test");
+context.setGlobalContextManager(new AsyncLocalStorageContextManager().enable());
+
+async function trace(client, { workspace, amounts, work, callers }) {
+  const awaitReport = async (hold) => {
+    hold.use("tokens", 1);
+    while (hold.logLines.every((line) => line.includes('"answered"'))) {
+      await sleep(50);
+    }
+  };
+  const works = {
+    scope: (key) => client.withStreamReservation(workspace, amounts, { key }, awaitReport),
+    usage: () => client.usage(workspace),
+  };
+  const call = works[work] ?? ((key) => client.charge(workspace, amounts, { key }));
+  const keys = Array.from({ length: callers }, (_, index) => `caller ${index}`);
+  await Promise.all(
+    keys.map((key) => tracer.startActiveSpan(key, (span) => call(key).then(() => span.end()))),
+  );
+  return spans.splice(0).map((span) => ({
+    id: span.spanContext().spanId,
+    parent: span.parentSpanContext?.spanId,
+    name: span.name,
+    attributes: span.attributes,
+    is_client: span.kind === SpanKind.CLIENT,
+    failed: span.status.code === SpanStatusCode.ERROR,
+  }));
+}
 
 function resultOf(error) {
   if (error instanceof RangeError || error instanceof TypeError) {
@@ -16,12 +51,13 @@ function resultOf(error) {
   throw error;
 }
 
-function connect({ at_most: atMost, folder, file, timeout_ms: timeoutMs }) {
+function connect({ at_most: atMost, folder, file, traced, timeout_ms: timeoutMs }) {
   const spool = folder ?? ((bill) => appendFileSync(file, `${bill}\n`));
   return new Client(process.env.NODES.split(","), {
     token: process.env.TOKEN,
     timeoutMs,
     unchecked: atMost && { atMost, spool },
+    tracer: traced && tracer,
   });
 }
 
@@ -77,6 +113,7 @@ async function take(fields) {
     client: () => void clients.set(fields.client, connect(fields)),
     open: () => open(client, fields).catch((error) => ({ result: resultOf(error) })),
     use: () => Object.entries(amounts).forEach((each) => void scope.hold.use(...each)),
+    trace: () => trace(client, fields),
     estimate: () => scope.hold.estimate(amounts),
     set: () => scope.hold.set(amounts),
     chat: async () => void streams.set(fields.stream, (await chat(scope.hold, fields)).getReader()),

@@ -5,16 +5,23 @@ import inspect
 import json
 import os
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, suppress
 from typing import Any
 
 import httpx
+from opentelemetry.sdk.trace import TracerProvider
+from opentelemetry.sdk.trace.export import SimpleSpanProcessor
+from opentelemetry.sdk.trace.export.in_memory_span_exporter import InMemorySpanExporter
 from tallyhall import AsyncClient, Client, ModelCall, PriceList, Refused, Unchecked
 
 IS_ASYNC = sys.argv[1:] == ["async"]
 clients: dict[str, Any] = {}
 scopes: dict[str, tuple[Any, AsyncExitStack]] = {}
 streams: dict[str, Any] = {}
+exporter, provider = InMemorySpanExporter(), TracerProvider()
+provider.add_span_processor(SimpleSpanProcessor(exporter))
+tracer = provider.get_tracer("test")
 
 
 async def finish(result: Any) -> Any:
@@ -33,6 +40,7 @@ def connect(fields: Any) -> object:
         ca=os.environ["CA"],
         timeout=fields["timeout_ms"] / 1000,
         unchecked=at_most and Unchecked(at_most, fields.get("folder", append)),
+        tracer=tracer if "traced" in fields else None,
     )
 
 
@@ -81,6 +89,46 @@ async def read(stream: Any, count: int) -> str:
     return "ok"
 
 
+async def trace(client: Any, fields: Any) -> object:
+    workspace, amounts = fields["workspace"], fields["amounts"]
+
+    async def call(key: str) -> None:
+        with tracer.start_as_current_span(key):
+            if fields["work"] == "scope":
+                async with AsyncExitStack() as stack:
+                    enter = stack.enter_async_context if IS_ASYNC else stack.enter_context
+                    hold = await finish(
+                        enter(client.stream_reservation(workspace, amounts, key=key))
+                    )
+                    hold.use("tokens", 1)
+                    while not any('"answered"' not in line for line in hold.log_lines):  # noqa: ASYNC110
+                        await asyncio.sleep(0.05)
+            elif fields["work"] == "usage":
+                await finish(client.usage(workspace))
+            else:
+                await finish(client.charge(workspace, amounts, key=key))
+
+    exporter.clear()
+    keys = [f"caller {index}" for index in range(fields["callers"])]
+    if IS_ASYNC:
+        await asyncio.gather(*map(call, keys))
+    else:
+        with ThreadPoolExecutor(len(keys)) as threads:
+            list(threads.map(asyncio.run, map(call, keys)))
+    spans: Any = exporter.get_finished_spans()
+    return [
+        {
+            "id": it.context.span_id,
+            "parent": it.parent and it.parent.span_id,
+            "name": it.name,
+            "attributes": dict(it.attributes),
+            "is_client": it.kind.name == "CLIENT",
+            "failed": not it.status.is_ok,
+        }
+        for it in spans
+    ]
+
+
 async def take_in_scope(hold: Any, stack: AsyncExitStack, fields: Any) -> object:
     match fields["step"]:
         case "use":
@@ -107,6 +155,8 @@ async def take(fields: Any) -> object:
             return "ok"
         case "open", _:
             return await open_scope(client, fields)
+        case "trace", _:
+            return await trace(client, fields)
         case "read", _:
             return await read(streams[fields["stream"]], fields["count"])
         case "hang_up", _:

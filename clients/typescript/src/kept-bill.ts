@@ -19,7 +19,11 @@ export interface KeptBill extends Details {
   unchecked: boolean;
 }
 
-export async function settleKept(resender: Resender, text: string): Promise<Settled> {
+export async function settleKept(
+  resender: Resender,
+  text: string,
+  hasNoCaller = false,
+): Promise<Settled> {
   let bill: KeptBill;
   try {
     bill = parse(text);
@@ -27,7 +31,7 @@ export async function settleKept(resender: Resender, text: string): Promise<Sett
     return { status: "invalid", message: `this is not a bill from a spool: ${problem}`, key: "" };
   }
   const { workspace, key, amounts } = bill;
-  const calls = callsFor(resender, bill);
+  const calls = callsFor(resender, bill, hasNoCaller);
   if (bill.unchecked) {
     // Its reserve may have made a hold, or may still be on its way.
     const answer = await calls.release(workspace, key);
@@ -60,13 +64,12 @@ async function record(calls: Calls, bill: KeptBill): Promise<Settled> {
 }
 
 /** Until a bill's keys may be forgotten, it needs no time, which any restore would refuse. */
-function callsFor(resender: Resender, { began_at }: KeptBill): Calls {
+function callsFor(resender: Resender, { began_at }: KeptBill, hasNoCaller: boolean): Calls {
   return new Calls(async (call) => {
     const first_sent_at = Date.now() - Date.parse(began_at) < KEY_MS ? undefined : began_at;
     const bills = call.op === "report" || call.op === "record";
-    const answer = await resender.send(
-      bills ? { ...call, body: { ...call.body, first_sent_at } } : call,
-    );
+    const body = bills ? { ...call.body, first_sent_at } : call.body;
+    const answer = await resender.send({ ...call, body, hasNoCaller });
     return answer.cause ?? answer;
   });
 }

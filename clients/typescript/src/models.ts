@@ -99,7 +99,10 @@ interface AiSdkUsage {
   outputTokens: { total?: number };
 }
 
-/** Middleware for the Vercel AI SDK's `wrapLanguageModel`. It counts every step. */
+/**
+ * Middleware for the Vercel AI SDK's `wrapLanguageModel`, which counts every step. Pass the stream
+ * that you return through `hold.until`.
+ */
 export function meterAiSdk(hold: Reservation) {
   type Params = { prompt: unknown; abortSignal?: AbortSignal };
   const count = (call: ModelCall, { inputTokens, outputTokens }: AiSdkUsage) => {
@@ -131,7 +134,7 @@ export function meterAiSdk(hold: Reservation) {
       const call = new ModelCall(hold, step.params.prompt);
       const each = (part: { type: string; delta?: string; usage: AiSdkUsage }) =>
         part.type === "finish" ? count(call, part.usage) : call.heard(part.delta);
-      return { ...result, stream: hold.until(result.stream, each) };
+      return { ...result, stream: hold.pace(result.stream, each) };
     },
   };
 }

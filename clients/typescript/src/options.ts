@@ -1,5 +1,6 @@
 import type { Amounts, Labels, Per, Period } from "./answers.js";
 import type { Prices } from "./prices.js";
+import type { Tracer } from "./tracing.js";
 
 export interface ClientOptions {
   /** A bearer token. */
@@ -16,6 +17,8 @@ export interface ClientOptions {
   fetch?: typeof fetch;
   /** Lets the scopes that have `uncheckedAfterMs` run while no decision comes. */
   unchecked?: UncheckedOptions;
+  /** With an OpenTelemetry tracer, each call has a span under its caller's. */
+  tracer?: Tracer;
 }
 
 export interface UncheckedOptions {

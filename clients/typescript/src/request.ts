@@ -45,6 +45,8 @@ export interface Call {
   changeKey?: string;
   /** Above 0 for a report or an extension. */
   number?: number;
+  /** The spool makes it, in whichever context last woke it. */
+  hasNoCaller?: boolean;
 }
 
 const MAX_KEY_BYTES = 255;

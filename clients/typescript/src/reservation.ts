@@ -62,6 +62,8 @@ export interface Reservation {
    * cancelled, and `signal` then aborts.
    */
   until<T>(stream: Source<T>, each?: (chunk: T) => unknown): ReadableStream<T>;
+  /** As `until`, for a stream within the work: it waits for room, and keeps nothing open. */
+  pace<T>(stream: Source<T>, each?: (chunk: T) => unknown): ReadableStream<T>;
   /** Keeps the hold for at least `ttlMs` from now, or throws `RefusedError`. */
   extend(ttlMs: number): Promise<void>;
 }

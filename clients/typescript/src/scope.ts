@@ -144,6 +144,20 @@ export class Scope implements Reservation {
   }
 
   until<T>(stream: Source<T>, each?: (chunk: T) => unknown): ReadableStream<T> {
+    const kept = this.pace(stream, each, async (succeeded) => {
+      if (--this.#parts === 0 && !this.#tally.hasEnded) {
+        await this.#end(succeeded);
+      }
+    });
+    this.#parts++;
+    return kept;
+  }
+
+  pace<T>(
+    stream: Source<T>,
+    each?: (chunk: T) => unknown,
+    end = async (_succeeded: boolean) => {},
+  ): ReadableStream<T> {
     if (this.#tally.hasEnded) {
       throw new Error("the reservation is already settled");
     }
@@ -154,14 +168,8 @@ export class Scope implements Reservation {
       }
       this.signal.throwIfAborted();
     };
-    const end = async (succeeded: boolean) => {
-      if (--this.#parts === 0 && !this.#tally.hasEnded) {
-        await this.#end(succeeded);
-      }
-    };
-    const kept = keptOpen(stream, each, { signal: this.signal, room, end });
-    [this.#parts, this.#hasStreams] = [this.#parts + 1, true];
-    return kept;
+    this.#hasStreams = true;
+    return keptOpen(stream, each, { signal: this.signal, room, end });
   }
 
   #goOn(): void {

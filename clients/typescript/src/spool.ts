@@ -101,7 +101,7 @@ export class Spool {
         break;
       }
       this.#due.delete(due);
-      const answer = await settleKept(this.#resender, due.text);
+      const answer = await settleKept(this.#resender, due.text, true);
       if (isUndecided(answer)) {
         this.#due.add(due);
         return false;

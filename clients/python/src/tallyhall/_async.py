@@ -5,7 +5,7 @@ import os
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
-from typing import Self
+from typing import Any, Self
 
 import httpx
 
@@ -39,9 +39,12 @@ class AsyncClient(BaseClient[Awaited]):
         ca: str | os.PathLike[str] | None = None,
         timeout: float = 10,
         unchecked: Unchecked | None = None,
+        tracer: Any = None,
         transport: httpx.AsyncBaseTransport | None = None,
     ) -> None:
-        super().__init__(urls, token, ca, timeout, unchecked, has_transport=transport is not None)
+        super().__init__(
+            urls, token, ca, timeout, unchecked, tracer, has_transport=transport is not None
+        )
         self._transport = transport
         self._loops: dict[tuple[int, asyncio.AbstractEventLoop], AsyncSender] = {}
         # httpx imports much on first use, which beside busy work would delay the first report.

@@ -5,11 +5,14 @@ import math
 import random
 import time
 from collections.abc import Callable, Generator
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from tallyhall._answers import UNDECIDED, Answer
 from tallyhall._batching.entry import Attempt, resolves_doubt
 from tallyhall._call import Call
+
+if TYPE_CHECKING:
+    from tallyhall._tracing import Tracing
 
 # Any timeout would be too late for a running report or a short hold, or too early for a far leader.
 COPY_SECONDS = 0.2
@@ -34,15 +37,26 @@ class Resender:
             raise ValueError("timeout must be a positive number of seconds")
         self.timeout = timeout
         self.listener: Callable[[Call, Answer], None] | None = None
+        self.tracing: Tracing | None = None
 
     def steps(
-        self, call: Call, at_most: float = math.inf, is_wanted: Callable[[], bool] | None = None
+        self,
+        call: Call,
+        at_most: float = math.inf,
+        is_wanted: Callable[[], bool] | None = None,
+        tracing: "Tracing | None" = None,
     ) -> Steps[Answer]:
         """A call is resent for `at_most` seconds, and only while it `is_wanted`.
 
         Such a call keeps a hold open. Repeats do no harm, so an overdue attempt at it is copied.
         A reserve that is given a time is left in doubt, since its scope goes on without it.
         """
+        steps, tracing = self._steps(call, at_most, is_wanted), tracing or self.tracing
+        return tracing.around(call, steps) if tracing else steps
+
+    def _steps(
+        self, call: Call, at_most: float, is_wanted: Callable[[], bool] | None
+    ) -> Steps[Answer]:
         if call.segments and (problem := call.problem()):
             return Answer("invalid", call.key, problem)
         answer = yield from _resend(call, min(self.timeout, at_most), is_wanted, in_doubt=False)

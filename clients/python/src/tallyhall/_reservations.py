@@ -90,7 +90,7 @@ class _Hold(Generic[Result]):
         scope.check_not_stopped()
 
     def estimate(self, totals: Amounts) -> None:
-        """Totals that are billed at the end, unless `set` replaces them. It raises as `use` does."""
+        """Totals that are billed at the end unless `set` replaces them. It raises as `use` does."""
         check_amounts("totals", totals)
         scope = self._own_scope()
         with scope.lock:
@@ -128,7 +128,8 @@ class _Hold(Generic[Result]):
         self._scope.heard("extend", answer)
 
     def _check_settled(self, failure: BaseException | None) -> None:
-        if not (answer := self.settlement) and not self._scope.is_spooled:
+        is_ours = self._scope.pid == os.getpid() and not self._scope.is_spooled
+        if not (answer := self.settlement) and is_ours:
             if failure is None and answer is not None:
                 raise Refused("the hold was not settled", answer)
             if failure is not None:

@@ -58,6 +58,7 @@ class Scope:
     ):
         """`send` serves the background. With a spool, the work may start unchecked after `wait`."""
         self._spool, self._wait = spool, wait
+        self._tracing = resender.tracing and resender.tracing.here()
         self.unchecked = self.is_spooled = False
         # Why the work must stop.
         self.stop: Refused | None = None
@@ -342,7 +343,7 @@ class Scope:
         while is_wanted() and extend_at < math.inf:
             if time.monotonic() >= extend_at:
                 extend_at = time.monotonic() + seconds
-                yield from self.resender.steps(self._extension(), seconds, is_wanted)
+                yield from self.resender.steps(self._extension(), seconds, is_wanted, self._tracing)
             yield min(extend_at - time.monotonic(), REPORT_SECONDS)
 
     def _report_or_extend(self, now: float) -> None:
@@ -387,7 +388,7 @@ class Scope:
         self, call: Call, at_most: float = math.inf, is_wanted: Callable[[], bool] | None = None
     ) -> Steps[Answer]:
         """Leaves out of a report or record each meter that has lost its limit."""
-        answer = yield from self.resender.steps(call, at_most, is_wanted)
+        answer = yield from self.resender.steps(call, at_most, is_wanted, self._tracing)
         if answer.meter and call.op != "reserve":
             # A report must name every meter, and a record only those with a limit.
             rest = call.body["amounts"] | {answer.meter: 0}

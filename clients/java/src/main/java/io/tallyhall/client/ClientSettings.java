@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeout how long a call is resent before it gives up
  * @param maxCalls how many calls may be under way; more are answered {@code busy} at once
  * @param unchecked null if every scope fails closed
+ * @param tracer null for no traces
  */
 public record ClientSettings(
     List<String> seeds,
@@ -25,7 +26,8 @@ public record ClientSettings(
     @Nullable SSLContext tls,
     Duration timeout,
     int maxCalls,
-    @Nullable Unchecked unchecked) {
+    @Nullable Unchecked unchecked,
+    @Nullable CallTracer tracer) {
   public ClientSettings {
     LinkSettings checked = new LinkSettings(seeds, token, null, maxCalls, true);
     seeds = checked.seeds();
@@ -37,7 +39,7 @@ public record ClientSettings(
 
   public ClientSettings(
       List<String> seeds, String token, @Nullable SSLContext tls, Duration timeout, int maxCalls) {
-    this(seeds, token, tls, timeout, maxCalls, null);
+    this(seeds, token, tls, timeout, maxCalls, null, null);
   }
 
   /** No token, no TLS, 10 seconds a call, and 500,000 calls. */
@@ -46,12 +48,12 @@ public record ClientSettings(
   }
 
   public ClientSettings withToken(String bearerToken) {
-    return new ClientSettings(seeds, bearerToken, tls, timeout, maxCalls, unchecked);
+    return new ClientSettings(seeds, bearerToken, tls, timeout, maxCalls, unchecked, tracer);
   }
 
   /** The context decides whom to trust. A node's certificate must also name its host. */
   public ClientSettings withTls(@Nullable SSLContext context) {
-    return new ClientSettings(seeds, token, context, timeout, maxCalls, unchecked);
+    return new ClientSettings(seeds, token, context, timeout, maxCalls, unchecked, tracer);
   }
 
   /** TLS to nodes whose certificates name their hosts and come from this {@code ca.pem}. */
@@ -64,15 +66,19 @@ public record ClientSettings(
   }
 
   public ClientSettings withTimeout(Duration perCall) {
-    return new ClientSettings(seeds, token, tls, perCall, maxCalls, unchecked);
+    return new ClientSettings(seeds, token, tls, perCall, maxCalls, unchecked, tracer);
   }
 
   public ClientSettings withMaxCalls(int calls) {
-    return new ClientSettings(seeds, token, tls, timeout, calls, unchecked);
+    return new ClientSettings(seeds, token, tls, timeout, calls, unchecked, tracer);
   }
 
   public ClientSettings withUnchecked(Unchecked terms) {
-    return new ClientSettings(seeds, token, tls, timeout, maxCalls, terms);
+    return new ClientSettings(seeds, token, tls, timeout, maxCalls, terms, tracer);
+  }
+
+  public ClientSettings withTracer(CallTracer newTracer) {
+    return new ClientSettings(seeds, token, tls, timeout, maxCalls, unchecked, newTracer);
   }
 
   /** Leaves the token out. */

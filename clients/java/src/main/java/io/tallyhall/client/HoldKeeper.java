@@ -32,6 +32,7 @@ final class HoldKeeper {
   final WorkBiller biller;
   final CompletableFuture<Decision> reserved = new CompletableFuture<>();
   final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private final HoldCalls calls;
   private final TallyhallClient client;
   private final HoldOpener opener;
   private final @Nullable Fallback fallback;
@@ -58,19 +59,19 @@ final class HoldKeeper {
     this.fallback = fallback;
     room = new Room(reserve.amounts(), terms.step, terms::withMoney);
     this.client = client;
+    calls = new HoldCalls(client, client.tracer == null ? null : client.tracer.here());
     this.reserve = reserve;
     tally = new WorkTally(reserve.amounts(), terms);
-    opener = new HoldOpener(client, reserve);
+    opener = new HoldOpener(calls, reserve);
     log = new ScopeLog(reserve);
-    biller = new WorkBiller(client, reserve, tally, log, terms.withUsage, fallback);
+    biller = new WorkBiller(calls, reserve, tally, log, terms.withUsage, fallback);
     reported = tally.totals();
   }
 
   void open() {
     long sentMs = nowMs();
-    (fallback == null
-            ? client.reserveForHold(reserve)
-            : client.reserveWithin(reserve, fallback.waitMs))
+    calls
+        .reserve(reserve, fallback == null ? 0 : fallback.waitMs)
         .thenCompose(decision -> opener.confirm(decision, sentMs, 0))
         .thenCompose(decision -> begin(decision, sentMs))
         .thenCompose(
@@ -97,7 +98,7 @@ final class HoldKeeper {
       return completedFuture(decision);
     }
     long untilMs = ClientThread.nowMs() + reserve.ttlMs();
-    return WorkBiller.pursue(client, reserve.asFinishOnly(), untilMs)
+    return WorkBiller.pursue(calls, reserve.asFinishOnly(), untilMs)
         .whenComplete((last, failure) -> client.scopes.followUps.release());
   }
 
@@ -189,8 +190,8 @@ final class HoldKeeper {
     CompletableFuture<Void> growth = new CompletableFuture<>();
     room.growth = growth;
     biller.key.sent(totals);
-    client
-        .decideForHoldWithin(report, withinMs)
+    calls
+        .decideWithin(report, withinMs)
         .thenAccept(decision -> endGrowth(wanted, decision))
         .whenComplete((nothing, failure) -> growth.complete(null));
   }
@@ -307,7 +308,7 @@ final class HoldKeeper {
     if (fallback != null) {
       fallback.guard(client.thread, tally, asked.totals);
     }
-    WorkBiller.onCappedMeters(call, each -> client.decideWhile(each, () -> awaits(asked)))
+    WorkBiller.onCappedMeters(call, each -> calls.decideWhile(each, () -> awaits(asked)))
         .thenAccept(decision -> heard(call, asked, decision));
   }
 
@@ -369,7 +370,7 @@ final class HoldKeeper {
     }
     long nowMs = nowMs();
     if (nowMs >= dueAtMs) {
-      client.decideWhile(opener.keepOpen(null), () -> !settled.isDone());
+      calls.decideWhile(opener.keepOpen(null), () -> !settled.isDone());
       extendUntil(settled, nowMs + Math.max(reserve.ttlMs() / 3, MIN_EXTENSION_GAP_MS));
     } else {
       long pauseMs = Math.min(dueAtMs - nowMs, LOOK_MS);

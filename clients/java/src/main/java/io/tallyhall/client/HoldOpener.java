@@ -9,19 +9,19 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a scope has an open hold. */
-record HoldOpener(TallyhallClient client, Decide reserve) {
+record HoldOpener(HoldCalls calls, Decide reserve) {
   /** If these are all slow, the time to live is shorter than a round trip. */
   private static final int MAX_CONFIRMATIONS = 3;
 
   /** A hold may have expired while its answer was on the way. */
   CompletableFuture<Decision> confirm(Decision decision, long sentMs, int tries) {
-    long nowMs = client.clock.nowMs();
+    long nowMs = calls.client().clock.nowMs();
     boolean slow = nowMs - sentMs >= reserve.ttlMs() * 2 / 3 && tries < MAX_CONFIRMATIONS;
     if (!decision.holdIsOpen() || !slow) {
       return completedFuture(decision);
     }
-    return client
-        .decideForHold(keepOpen(null))
+    return calls
+        .decide(keepOpen(null))
         .thenCompose(
             check -> {
               if (check.answer() instanceof Answer.Retry retry) {

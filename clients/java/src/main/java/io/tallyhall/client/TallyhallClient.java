@@ -73,6 +73,7 @@ public final class TallyhallClient implements AutoCloseable {
   final ClientThread thread;
   final OpenScopes scopes;
   final ScopeClock clock;
+  final @Nullable CallTracer tracer;
   private final @Nullable Spool spool;
   private final long timeoutMs;
   private final int maxCalls;
@@ -86,6 +87,7 @@ public final class TallyhallClient implements AutoCloseable {
 
   TallyhallClient(ClientSettings settings, ScopeClock clock) {
     this.clock = clock;
+    this.tracer = settings.tracer();
     this.spool =
         settings.unchecked() == null ? null : new Spool(settings.unchecked(), this::decideUndated);
     // The second half is for extensions and settlements, which new calls must not crowd out.
@@ -167,7 +169,7 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   public CompletableFuture<Decision> decideAsync(Request.Decide request) {
-    return decideAsync(request, this::submit);
+    return HoldCalls.traced(tracer, request, call -> decideAsync(call, this::submit));
   }
 
   /** {@link #decide}, then a read of the usage of the workspace and of the request's party. */
@@ -274,7 +276,9 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   public CompletableFuture<Decision> settleAsync(String bill) {
-    return KeptBill.settle(bill, call -> decideWithin(call, timeoutMs, this::submit));
+    HoldCalls calls = new HoldCalls(this, tracer == null ? null : tracer.here());
+    return KeptBill.settle(
+        bill, call -> calls.traced(call, it -> decideWithin(it, timeoutMs, this::submit)));
   }
 
   /**
@@ -428,17 +432,24 @@ public final class TallyhallClient implements AutoCloseable {
 
   public CompletableFuture<Answer> sendAsync(Request request) {
     Position position = request.position();
-    return request instanceof Request.LimitChange
-        ? changeUnlessGivenUp(request, position)
-        : submit(
-            (resender, done) -> resender.send(request, position, timeoutMs, noting(request, done)));
-  }
-
-  /** A caller that cancels the future, or lets it time out, may go on to make a later change. */
-  private CompletableFuture<Answer> changeUnlessGivenUp(Request change, Position position) {
+    Consumer<Answer> ended = tracer == null ? answer -> {} : tracer.start(request);
     CompletableFuture<Answer> result = new CompletableFuture<>();
+    // A caller that cancels a change, or lets it time out, may go on to make a later one.
+    ClientThread.Call call =
+        request instanceof Request.LimitChange
+            ? resentWhile(request, position, () -> !result.isDone())
+            : (resender, done) ->
+                resender.send(request, position, timeoutMs, noting(request, done));
     var unused =
-        submit(resentWhile(change, position, () -> !result.isDone())).thenAccept(result::complete);
+        submit(call)
+            .thenAccept(
+                answer -> {
+                  try {
+                    ended.accept(answer);
+                  } finally {
+                    result.complete(answer);
+                  }
+                });
     return result;
   }
 
@@ -512,7 +523,8 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   private CompletableFuture<Decision> decideUndated(Request.Decide request) {
-    return decideWithin(request, timeoutMs, call -> thread.call(call, () -> {}));
+    return HoldCalls.traced(
+        tracer, request, it -> decideWithin(it, timeoutMs, call -> thread.call(call, () -> {})));
   }
 
   private CompletableFuture<Decision> decideWithin(

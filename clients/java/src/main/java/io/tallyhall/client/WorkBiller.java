@@ -28,6 +28,7 @@ final class WorkBiller {
   volatile boolean onlyLogs;
   final KeyKnowledge key;
 
+  private final HoldCalls calls;
   private final TallyhallClient client;
   private final Decide reserve;
   private final WorkTally tally;
@@ -40,15 +41,16 @@ final class WorkBiller {
   private long firstSentAtMs;
 
   WorkBiller(
-      TallyhallClient client,
+      HoldCalls calls,
       Decide reserve,
       WorkTally tally,
       ScopeLog log,
       boolean usage,
       @Nullable Fallback fallback) {
     this.fallback = fallback;
-    key = new KeyKnowledge(client.clock);
-    this.client = client;
+    key = new KeyKnowledge(calls.client().clock);
+    this.calls = calls;
+    this.client = calls.client();
     this.reserve = reserve;
     this.tally = tally;
     this.log = log;
@@ -72,19 +74,20 @@ final class WorkBiller {
   }
 
   /** Asks until it is decided, that time has come, or a try has failed since closing began. */
-  static CompletableFuture<Decision> pursue(TallyhallClient client, Decide call, long untilMs) {
+  static CompletableFuture<Decision> pursue(HoldCalls calls, Decide call, long untilMs) {
+    TallyhallClient client = calls.client();
     return client
         .thread
         .after(PAUSE_MS)
         .thenCompose(
             passed -> {
               boolean isLast = client.scopes.closing || nowMs() >= untilMs;
-              return client
-                  .decideForHold(call)
+              return calls
+                  .decide(call)
                   .thenCompose(
                       next ->
                           next.isUndecided() && !isLast
-                              ? pursue(client, call, untilMs)
+                              ? pursue(calls, call, untilMs)
                               : completedFuture(next));
             });
   }
@@ -146,7 +149,7 @@ final class WorkBiller {
       return leaveTo(spool, bill, totals);
     }
     Future<?> guard = spool.guard(client.thread, tally, totals);
-    return onCappedMeters(bill, call -> client.decideForHoldWithin(call, Fallback.BILL_MS))
+    return onCappedMeters(bill, call -> calls.decideWithin(call, Fallback.BILL_MS))
         .thenCompose(
             decision -> {
               guard.cancel(false);
@@ -228,9 +231,7 @@ final class WorkBiller {
     return onCappedMeters(
             bill,
             call ->
-                client
-                    .decideForHold(call)
-                    .thenCompose(d -> resends ? resend(call, d) : completedFuture(d)))
+                calls.decide(call).thenCompose(d -> resends ? resend(call, d) : completedFuture(d)))
         .thenApply(decision -> log.answered(bill, decision));
   }
 
@@ -249,7 +250,7 @@ final class WorkBiller {
       logIfWaiting();
     }
     // If the hold is then missing, the first try may be in a backup that is yet to be restored.
-    return pursue(client, call, nowMs() + HOUR_MS)
+    return pursue(calls, call, nowMs() + HOUR_MS)
         .thenApply(last -> last.isUndecided() || last.holdIsMissing() ? unknown : last);
   }
 
