@@ -1888,6 +1888,10 @@ components:
         key: { $ref: "#/components/schemas/Echo" }
         amounts: { $ref: "#/components/schemas/Amounts" }
         decided_at: { $ref: "#/components/schemas/Instant", description: "The refund's own time, whose periods count it." }
+        returned:
+          type: object
+          additionalProperties: { $ref: "#/components/schemas/Amount" }
+          description: By the name of each of the workspace's own limits, the work whose period still ran, and which so gave room back.
         replayed: { type: boolean }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
@@ -2111,6 +2115,11 @@ components:
         refunded:
           $ref: "#/components/schemas/Amount"
           description: By the refunds made in this period.
+        from_size: { $ref: "#/components/schemas/Amount", description: "What the size paid, with any rollover. This and the next four are in a final row in which grants or credit had a part." }
+        from_grants: { $ref: "#/components/schemas/Amount", description: "What grants without `expires_at` paid." }
+        from_credit: { $ref: "#/components/schemas/Amount", description: "What credit paid, less what refunds gave back to it." }
+        credit_expired: { $ref: "#/components/schemas/Amount", description: "Credit that expired unspent." }
+        credit_left: { $ref: "#/components/schemas/Amount", description: "Credit that the period left to later ones." }
         next_limit: { $ref: "#/components/schemas/Amount" }
         period_start: { $ref: "#/components/schemas/Instant" }
         period_end: { $ref: "#/components/schemas/End" }

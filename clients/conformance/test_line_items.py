@@ -57,6 +57,7 @@ def test_a_key_is_refunded_once(client: Driver, workspace: str) -> None:
     for _ in range(2):
         answer = client("refund", workspace, key="k", amounts={"tokens": 4})
         assert (answer["status"], answer["amounts"]) == ("refunded", {"tokens": 4})
+        assert list(answer["returned"].values()) == [4]
     assert client("refund", workspace, key="k", amounts={"tokens": 5})["status"] == "mismatch"
     assert client("refund", workspace, key="no", amounts={"tokens": 5})["status"] == "not_found"
     (usage,) = (row for row in client("usage", workspace)["usage"] if row["name"] == "tokens")

@@ -287,7 +287,7 @@ case "grant" -> {
     } else if (answer instanceof Answer.Reported reported) {
       json.putPOJO("amounts", reported.amounts().toMap());
     } else if (answer instanceof Answer.Refunded refunded) {
-      json.putPOJO("amounts", refunded.amounts().toMap());
+      json.putPOJO("amounts", refunded.amounts().toMap()).putPOJO("returned", refunded.returned());
     } else if (answer instanceof Answer.Found found) {
       json.put("decision", word(found.decision())).putPOJO("amounts", found.amounts().toMap());
       json.putPOJO("reported", found.reported().isEmpty() ? null : found.reported().toMap());

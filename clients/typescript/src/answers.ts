@@ -23,6 +23,12 @@ export interface Usage {
   overage: number;
   /** By the refunds made in this period. */
   refunded: number;
+  /** These five are in a final row in which grants or credit had a part. Refunded work is left out. */
+  from_size?: number;
+  from_grants?: number;
+  from_credit?: number;
+  credit_expired?: number;
+  credit_left?: number;
   next_limit?: number;
   period_start: string;
   period_end: string | null;
@@ -230,7 +236,13 @@ export type Settlement = Keyed<Committed | { status: "released" | "expired" }>;
 export type Report = Keyed<Reported | Committed>;
 export type Recording = Keyed<Committed | { status: "voided" }>;
 export type Extension = Keyed<{ status: "extended"; expires_at: string } | { status: "expired" }>;
-export type Refund = Keyed<{ status: "refunded"; amounts: Amounts; decided_at: string }>;
+export type Refund = Keyed<{
+  status: "refunded";
+  amounts: Amounts;
+  decided_at: string;
+  /** By limit, the room that it gave back. */
+  returned?: Record<string, number>;
+}>;
 export type Grant = Keyed<{ status: "granted"; amount: number; period_start: string }>;
 export type Change = Keyed<{ status: "ok" } & Limit>;
 export type Check = Answer<Allowed | Denied> & { allowed: boolean; usage?: Usage[] };

@@ -35,7 +35,8 @@ class Usage:
     """One limit's figures for one period. A lifetime limit has no `period_end`.
 
     `overage` is work that was reported and did not fit, so `used + overage` is all the work.
-    A sliding limit has `in_window`, and its `used` is 0.
+    A sliding limit has `in_window`, and its `used` is 0. A final row in which grants or credit had
+    a part says what paid for it, without refunded work. In any other, `from_size` is None.
     """
 
     name: str
@@ -53,6 +54,11 @@ class Usage:
     in_window: int | None = None
     refunded: int = 0
     soft: bool = False
+    from_size: int | None = None
+    from_grants: int = 0
+    from_credit: int = 0
+    credit_expired: int = 0
+    credit_left: int = 0
 
 
 @dataclass(frozen=True)
@@ -155,7 +161,7 @@ class Answer:
     `meter` the one that has `no_limit`. `ticket` is for the client's own next attempt at a change.
     A denial has a `subject` or a `member` if the limit is theirs. Its `retry_after_ms` is how long
     until the amounts would fit, or None if no wait helps. In a lookup, `reported` is an open hold's
-    work that is not billed yet.
+    work that is not billed yet. A refund's `returned` is the room that it gave back, by limit.
     """
 
     status: Status
@@ -195,6 +201,7 @@ class Answer:
     has_more: bool = False
     history: list[HistoryRow] | None = None
     reported: Amounts | None = None
+    returned: dict[str, int] | None = None
 
     @property
     def allowed(self) -> bool:

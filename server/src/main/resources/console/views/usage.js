@@ -2,7 +2,7 @@ import { count, element, instant, remark, table } from "../widgets.js";
 import { describeLimit } from "./limit-terms.js";
 
 /** @typedef {import("./limit-terms.js").Limit} Limit */
-/** @typedef {{name: string, meter: string, limit: number, used?: number, in_window?: number, held: number, remaining: number, overage: number, refunded: number, next_limit?: number, deleted?: boolean, final: boolean, period_start: string | null, period_end: string | null}} Usage */
+/** @typedef {{name: string, meter: string, limit: number, used?: number, in_window?: number, held: number, remaining: number, overage: number, refunded: number, from_size?: number, from_grants?: number, from_credit?: number, credit_expired?: number, credit_left?: number, next_limit?: number, deleted?: boolean, final: boolean, period_start: string | null, period_end: string | null}} Usage */
 
 /**
  * Its work and its holds together.
@@ -63,6 +63,13 @@ export function pastUsageTable(usage) {
     Held: (row) => row.held,
     Overage: (row) => row.overage,
     Refunded: (row) => row.refunded,
+    ...(usage.some((row) => row.from_size !== undefined) && {
+      "Paid by size": (row) => row.from_size ?? "–",
+      "By grants": (row) => row.from_grants ?? "–",
+      "By credit": (row) => row.from_credit ?? "–",
+      "Credit expired": (row) => row.credit_expired ?? "–",
+      "Credit left": (row) => row.credit_left ?? "–",
+    }),
     Final: (row) => (row.final ? "yes" : "not yet"),
   });
 }

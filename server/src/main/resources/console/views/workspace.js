@@ -17,6 +17,7 @@ import {
 } from "../widgets.js";
 import { customer, grantList } from "./customer.js";
 import { deletedWorkspace } from "./deleted-workspace.js";
+import { endedPeriods } from "./ended-periods.js";
 import { historyPlot } from "./history.js";
 import { noWorkspace } from "./no-workspace.js";
 import { workspaceList } from "./workspace-list.js";
@@ -57,6 +58,7 @@ export const workspaceView = (parameters) => {
 function workspaceDetails(workspace) {
   const path = pathOf(workspace);
   const grants = element("div", {});
+  const ended = element("div", {});
   const plot = historyPlot(workspace);
   const holds = holdList(workspace);
   const allotments = allotmentList();
@@ -75,7 +77,7 @@ function workspaceDetails(workspace) {
     { className: "note", hidden: true },
     "Holds and allotments need a token with the scope “read”.",
   );
-  const root = element("div", {}, grants, plot.root, forbidden, lists);
+  const root = element("div", {}, grants, ended, plot.root, forbidden, lists);
   /** @type {Promise<void> | null} */
   let reading = null;
   /** @type {Error | null} */
@@ -90,6 +92,7 @@ function workspaceDetails(workspace) {
       openHolds(workspace),
       pages(`${path}/allotments`, "allotments", MAX_RANGES),
       grantList(workspace, limits).then((list) => patch(grants, ...list)),
+      endedPeriods(workspace, { unlessEmpty: true }).then((list) => patch(ended, ...list)),
     ]);
     forbidden.hidden = Boolean(held && allotted);
     if (!held || !allotted) {

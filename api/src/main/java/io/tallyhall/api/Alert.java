@@ -1,5 +1,6 @@
 package io.tallyhall.api;
 
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 
@@ -15,6 +16,9 @@ public record Alert(
   /** For how long it is resent. */
   public static final long LIFE_MS = 24 * 3_600_000;
 
+  /** Added to the stored type from cluster format 8, so that other alerts keep their bytes. */
+  private static final int WITH_PAYERS = 64;
+
   /** The order is part of the disk format. */
   public enum Type {
     THRESHOLD,
@@ -24,17 +28,26 @@ public record Alert(
 
   public void write(ByteWriter out) {
     id.write(out);
-    out.u8(type.ordinal()).varint(raisedAtMs).string(workspace).varint(percent);
-    usage.write(LimitUsage.Form.WHOLE, out);
+    int flags = usage.paidBy() == null ? 0 : WITH_PAYERS;
+    out.u8(type.ordinal() | flags).varint(raisedAtMs).string(workspace).varint(percent);
+    usage.write(formOf(flags), out);
   }
 
   public static Alert read(ByteReader in) {
-    return new Alert(
-        Position.read(in),
-        in.oneOf(Type.values()),
+    Position id = Position.read(in);
+    int head = in.u8();
+    int type = head & ~WITH_PAYERS;
+    if (type >= Type.values().length) {
+      throw new MalformedException("no alert has the type " + type);
+    }
+    return new Alert(id, Type.values()[type],
         in.varint(),
         in.string(),
         in.upTo(LimitExtras.HIGHEST_PERCENT),
-        LimitUsage.read(LimitUsage.Form.WHOLE, in));
+        LimitUsage.read(formOf(head), in));
+  }
+
+  private static LimitUsage.Form formOf(int flags) {
+    return (flags & WITH_PAYERS) == 0 ? LimitUsage.Form.WHOLE : LimitUsage.Form.WITH_PAYERS;
   }
 }

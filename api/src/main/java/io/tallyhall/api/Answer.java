@@ -1,5 +1,6 @@
 package io.tallyhall.api;
 
+import java.util.Map;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -278,8 +279,18 @@ public sealed interface Answer {
     }
   }
 
-  /** {@code decidedAtMs} is the refund's own, and names the periods that count it. */
-  record Refunded(Amounts amounts, long decidedAtMs, boolean replayed) implements Answer {
+  /**
+   * @param decidedAtMs the refund's own, which names the periods that count it
+   * @param returned for each of the workspace's own limits that counted the work, how much of it
+   *     was of the period that still ran, and so gave room back. It is null in a look-up, and for a
+   *     refund from before release 0.8.0.
+   */
+  record Refunded(Amounts amounts, long decidedAtMs, boolean replayed, @Nullable Map<String, Long> returned) implements Answer {
+    public Refunded(Amounts amounts, long decidedAtMs, boolean replayed) {
+      this(amounts, decidedAtMs, replayed, null);
+    }
+
+
     @Override
     public Status status() {
       return Status.REFUNDED;

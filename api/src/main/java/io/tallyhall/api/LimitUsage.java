@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param window the work that a sliding limit counts now; null for any other
  * @param refunded by the refunds made in this period, whenever their work was billed
  * @param soft whether the limit admits work for which it has no room
+ * @param paidBy null unless the period is final, and grants or credit had a part in it
  */
 public record LimitUsage(
     String name,
@@ -35,17 +36,22 @@ public record LimitUsage(
     long falling,
     long refunded,
     @Nullable Window window,
-    boolean soft) {
-  /** How much of a row is written. Each form adds fields to the end of the one before. */
+    boolean soft, @Nullable PaidBy paidBy) {
+ /** How much of a row is written. Each form adds fields to the end of the one before. */
   public enum Form {
     PLAIN,
     UNDER_A_CUT,
     WITH_REFUNDS,
-    WHOLE;
+    WHOLE, WITH_PAYERS;
 
-    private boolean has(Form other) {
+ private boolean has(Form other) {
       return compareTo(other) >= 0;
     }
+  }
+
+  /** With the fields of {@link Form#WHOLE}. */
+  public LimitUsage(String name, String meter, long limit, long used, long held, long nextLimit, long periodStartMs, long periodEndMs, boolean closed, boolean deleted, long overage, long falling, long refunded, @Nullable Window window, boolean soft) {
+    this(name, meter, limit, used, held, nextLimit, periodStartMs, periodEndMs, closed, deleted, overage, falling, refunded, window, soft, null);
   }
 
   /** With the fields of {@link Form#PLAIN}. */
@@ -94,7 +100,7 @@ public record LimitUsage(
 
   /** The shortest that loses nothing. */
   public Form form() {
-    if (window != null || soft) {
+    if (paidBy != null) { return Form.WITH_PAYERS; } else if (window != null || soft) {
       return Form.WHOLE;
     } else if (refunded > 0) {
       return Form.WITH_REFUNDS;
@@ -102,7 +108,7 @@ public record LimitUsage(
     return falling > 0 ? Form.UNDER_A_CUT : Form.PLAIN;
   }
 
-  /** The form must be at least this row's own {@link #form}. */
+  /** A shorter form than this row's own {@link #form} loses fields. */
   public void write(Form form, ByteWriter out) {
     out.string(name).string(meter).varint(limit);
     out.varint(used).varint(held).varint(nextLimit);
@@ -113,9 +119,8 @@ public record LimitUsage(
     if (form.has(Form.WITH_REFUNDS)) {
       out.varint(refunded);
     }
-    if (form == Form.WHOLE) {
-      out.optional(window, Window::write).bool(soft);
-    }
+    if (form.has(Form.WHOLE)) { out.optional(window, Window::write).bool(soft); }
+if (form.has(Form.WITH_PAYERS)) { out.optional(paidBy, PaidBy::write); }
   }
 
   public static LimitUsage read(Form form, ByteReader in) {
@@ -133,7 +138,7 @@ public record LimitUsage(
         in.varint(),
         form.has(Form.UNDER_A_CUT) ? in.varint() : 0,
         form.has(Form.WITH_REFUNDS) ? in.varint() : 0,
-        form == Form.WHOLE ? in.optional(Window::read) : null,
-        form == Form.WHOLE && in.bool());
+        form.has(Form.WHOLE) ? in.optional(Window::read) : null,
+        form.has(Form.WHOLE) && in.bool(), form.has(Form.WITH_PAYERS) ? in.optional(PaidBy::read) : null);
   }
 }

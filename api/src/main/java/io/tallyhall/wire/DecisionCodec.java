@@ -1,5 +1,7 @@
 package io.tallyhall.wire;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.DecideBytes;
@@ -49,6 +51,8 @@ final class DecisionCodec implements FeatureCodec {
 
   /** Comes, with the totals, before the whole of a look-up's answer. */
   private static final int WITH_REPORTED = 189;
+
+ private static final int REFUNDED_WITH_ROOM = 201;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
@@ -142,7 +146,11 @@ final class DecisionCodec implements FeatureCodec {
       out.optional(a.grown(), (grown, to) -> to.bool(grown));
       out.optional(a.decidedAtMs(), Fields::writeNumber);
     } else if (answer instanceof Answer.Refunded a) {
-      writeRefunded(a, out.u8(REFUNDED));
+      Map<String, Long> returned = version > Hello.OLDEST_VERSION ? a.returned() : null;
+      writeRefunded(a, out.u8(returned == null ? REFUNDED : REFUNDED_WITH_ROOM));
+      if (returned != null) {
+        out.list(returned.entrySet(), (it, to) -> to.string(it.getKey()).varint(it.getValue()));
+      }
     } else if (answer instanceof Answer.Extended a) {
       out.u8(EXTENDED).varint(a.expiresAtMs());
     } else if (answer instanceof Answer.Conflict a) {
@@ -192,6 +200,7 @@ final class DecisionCodec implements FeatureCodec {
               in.optional(ByteReader::bool),
               in.optional(ByteReader::varint));
       case REFUNDED -> readRefunded(in);
+      case REFUNDED_WITH_ROOM -> new Answer.Refunded(Amounts.read(in), in.varint(), in.bool(), readReturned(in));
       case EXTENDED -> new Answer.Extended(in.varint());
       case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);
       case FOUND, FOUND_WITH_MORE -> readFound(tag, in);
@@ -212,6 +221,14 @@ final class DecisionCodec implements FeatureCodec {
 
   private static Answer.Refunded readRefunded(ByteReader in) {
     return new Answer.Refunded(Amounts.read(in), in.varint(), in.bool());
+  }
+
+  private static Map<String, Long> readReturned(ByteReader in) {
+    Map<String, Long> returned = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      returned.put(in.string(), in.varint());
+    }
+    return returned;
   }
 
   private static Answer.Denied readDenied(int tag, ByteReader in) {

@@ -38,7 +38,7 @@ final class LimitCodec implements FeatureCodec {
   private static final int TICKET = 21;
 
   /** For each {@link Form}, in order. */
-  private static final List<Integer> USAGE = List.of(10, 25, 53, 28);
+  private static final List<Integer> USAGE = List.of(10, 25, 53, 28, 200);
 
   private static final Form[] FORMS = Form.values();
 
@@ -112,7 +112,7 @@ final class LimitCodec implements FeatureCodec {
     if (answer instanceof Answer.Granted a) {
       out.u8(GRANTED).varint(a.amount()).varint(a.periodStartMs()).bool(a.replayed());
     } else if (answer instanceof Answer.Usage a) {
-      writeUsage(a.limits(), out);
+      writeUsage(a.limits(), version, out);
     } else if (answer instanceof Answer.Limit a) {
       writeLimit(a, out.u8(LIMIT));
     } else if (answer instanceof Answer.Limits a) {
@@ -183,8 +183,9 @@ final class LimitCodec implements FeatureCodec {
     return new Answer.Grant(in.string(), in.string(), in.varint(), in.varint());
   }
 
-  private static void writeUsage(List<LimitUsage> rows, ByteWriter out) {
-    Form form = rows.stream().map(LimitUsage::form).max(Form::compareTo).orElse(Form.PLAIN);
+  private static void writeUsage(List<LimitUsage> rows, int version, ByteWriter out) {
+Form needed = rows.stream().map(LimitUsage::form).max(Form::compareTo).orElse(Form.PLAIN);
+Form form = needed == Form.WITH_PAYERS && version == Hello.OLDEST_VERSION ? Form.WHOLE : needed;
     out.u8(USAGE.get(form.ordinal())).list(rows, (row, to) -> row.write(form, to));
   }
 

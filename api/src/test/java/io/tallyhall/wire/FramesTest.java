@@ -3,6 +3,7 @@ package io.tallyhall.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
@@ -476,6 +477,29 @@ class FramesTest {
     ByteWriter out = new ByteWriter();
     AnswerCodec.write(usage, Hello.OLDEST_VERSION, out);
     assertThat(AnswerCodec.read(new ByteReader(out.toArray()))).isEqualTo(usage);
+  }
+
+  @Test
+  void onlyVersion5IsToldWhatPaidAndWhatARefundReturned() {
+    var paid = new PaidBy(1, 2, 3, 4, 5);
+    Map<Answer, Answer> asVersion4 =
+        Map.of(
+            new Answer.Usage(List.of(new LimitUsage("a", "b", 9, 6, 0, 4, 5, 6, true, false, 0, 0, 0, null, false, paid))),
+            new Answer.Usage(List.of(new LimitUsage("a", "b", 9, 6, 0, 4, 5, 6, true, false, 0))),
+            new Answer.Refunded(AMOUNTS, 1, true, Map.of("monthly", 0L, "total", 3L)),
+            new Answer.Refunded(AMOUNTS, 1, true));
+
+    asVersion4.forEach(
+        (whole, older) -> {
+          assertThat(sentIn(Hello.VERSION, whole)).isEqualTo(whole);
+          assertThat(sentIn(Hello.OLDEST_VERSION, whole)).isEqualTo(older);
+        });
+  }
+
+  private static Answer sentIn(int version, Answer answer) {
+    ByteWriter out = new ByteWriter();
+    AnswerCodec.write(answer, version, out);
+    return AnswerCodec.read(new ByteReader(out.toArray()));
   }
 
   @Test

@@ -28,7 +28,7 @@ public final class CsvExport {
           "final",
           "deleted",
           "overage",
-          "refunded");
+          "refunded", "from_size", "from_grants", "from_credit", "credit_expired", "credit_left");
 
   private CsvExport() {}
 

@@ -29,7 +29,7 @@ public final class WorkspaceCommands {
         "held",
         "remaining",
         "overage",
-        "refunded",
+        "refunded", "from_size", "from_grants", "from_credit", "credit_expired", "credit_left",
         "next_limit",
         "period_start",
         "period_end",

@@ -148,7 +148,7 @@ final class CustomerView {
       Answer refund = cluster.ask(Decide.refund(bill.workspace(), bill.key(), Amounts.NONE));
       seen.put(
           "refund of " + bill.key(),
-          refund instanceof Answer.Refunded it ? List.of(it.amounts(), it.replayed()) : refund);
+          refund instanceof Answer.Refunded it ? Arrays.asList(it.amounts(), it.replayed(), it.returned()) : refund);
     }
     customer.overrides.forEach(it -> seen.put("resend of " + it.key(), cluster.ask(it)));
     for (Request.Grant grant : customer.grants) {
@@ -184,14 +184,14 @@ final class CustomerView {
           }
           seen.put(
               "usage of " + whose + " on " + nameOf(it),
-              "limit %d, used %d, overage %d, held %d, refunded %d, in window %d"
+              "limit %d, used %d, overage %d, held %d, refunded %d, in window %d, paid by %s"
                   .formatted(
                       isBlank ? 0 : it.limit(),
                       it.used(),
                       it.overage(),
                       it.held(),
                       it.refunded(),
-                      it.inWindow()));
+                      it.inWindow(), it.paidBy()));
         }
       }
     }

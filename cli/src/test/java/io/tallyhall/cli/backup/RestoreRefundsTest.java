@@ -7,6 +7,7 @@ import static io.tallyhall.cli.backup.RestoreRig.billing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
@@ -52,9 +53,9 @@ class RestoreRefundsTest {
                 line("neither", 5, afterMs + 2, Op.REFUND))));
 
     assertThat(copy.ask(Request.Decide.refund("acme", "key", Amounts.NONE)))
-        .isEqualTo(new Answer.Refunded(tokens(50), afterMs, true));
+        .isEqualTo(new Answer.Refunded(tokens(50), afterMs, true, Map.of("tokens", 50L)));
     assertThat(copy.ask(Request.Decide.refund("acme", "neither", tokens(5))))
-        .isEqualTo(new Answer.Refunded(tokens(5), afterMs + 2, true));
+        .isEqualTo(new Answer.Refunded(tokens(5), afterMs + 2, true, Map.of("tokens", 5L)));
     assertThat(copy.ask(Request.Decide.refund("acme", "both", Amounts.NONE)).status())
         .isEqualTo(Status.MISMATCH);
     assertThat(((Answer.Usage) copy.ask(new Request.ReadUsage("acme", null))).limits().getFirst())
@@ -128,7 +129,7 @@ class RestoreRefundsTest {
                 line("k", 30, nowMs + 3, Op.REPORT))));
 
     assertThat(copy.ask(Request.Decide.refund("acme", "k", Amounts.NONE)))
-        .isEqualTo(new Answer.Refunded(tokens(10), nowMs + 2, true));
+        .isEqualTo(new Answer.Refunded(tokens(10), nowMs + 2, true, Map.of("tokens", 10L)));
   }
 
   private static WorkLine line(String key, long amount, long timeMs, Op op) {

@@ -4,6 +4,7 @@ import static io.tallyhall.api.Rules.MAX_AMOUNT;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
@@ -63,6 +64,12 @@ final class AnswerLaws {
   }
 
   private static void checkBounds(LimitUsage row) {
+    PaidBy paid = row.paidBy();
+    if (paid != null) {
+      assertThat(row.closed()).as("%s", row).isTrue();
+      assertThat(paid.size() + paid.grants() + paid.credit()).as("%s", row).isBetween(row.used() - row.refunded(), row.used());
+      assertThat(LongStream.of(paid.size(), paid.grants(), paid.credit(), paid.creditExpired(), paid.creditLeft())).as("%s", row).allMatch(amount -> amount >= 0 && amount <= MAX_AMOUNT);
+    }
     assertThat(LongStream.of(row.limit(), row.used(), row.held(), row.overage(), row.refunded()))
         .as("%s", row)
         .allMatch(amount -> amount >= 0 && amount <= MAX_AMOUNT);

@@ -4,6 +4,7 @@ import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
@@ -40,7 +41,7 @@ class RefundsTest {
 
     assertThat(rig.charge(rig.keyIn(ways / 2), 40).status()).isEqualTo(Status.ALLOWED);
     assertThat(refund(key, tokens(40)))
-        .isEqualTo(new Answer.Refunded(tokens(40), made.decidedAtMs(), true));
+        .isEqualTo(new Answer.Refunded(tokens(40), made.decidedAtMs(), true, Map.of("tokens", 40L)));
     assertThat(List.of(refund(key, tokens(41)), refund(key, Amounts.NONE)))
         .extracting(Answer::status)
         .containsOnly(Status.MISMATCH);

@@ -4,6 +4,7 @@ import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.START_MS;
 import static io.tallyhall.range.Rig.tokens;
 
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
@@ -117,6 +118,10 @@ final class RiggedCustomer {
     long endMs = ends ? row.periodEndMs() - START_MS : Step.NEVER;
     var label = new Figures.Row(owner, row.soft(), row.deleted(), startMs, endMs);
     figures.bill(label, row.used(), row.overage(), row.refunded(), row.held(), row.closed());
+    PaidBy paid = row.paidBy();
+    if (paid != null) {
+      figures.payers(label, paid.size(), paid.grants(), paid.credit(), paid.creditExpired(), paid.creditLeft());
+    }
   }
 
   private List<LimitUsage> rows(Request read) {
@@ -205,7 +210,7 @@ final class RiggedCustomer {
               " " + it.billed().get("tokens") + " shortfall " + it.shortfall().get("tokens");
           case Answer.Reported it ->
               " " + it.amounts().get("tokens") + (it.grown() == null ? "" : " grown " + it.grown());
-          case Answer.Refunded it -> " " + it.amounts().get("tokens");
+          case Answer.Refunded it -> " " + it.amounts().get("tokens") + " returned " + it.returned();
           case Answer.TakenBack it -> " " + it.amount();
           default -> "";
         };

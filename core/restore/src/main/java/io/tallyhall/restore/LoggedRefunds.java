@@ -2,6 +2,7 @@ package io.tallyhall.restore;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.ledger.command.ReturnedRoom;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Party;
@@ -44,6 +45,7 @@ final class LoggedRefunds {
   private final Map<String, List<WorkLine>> lateReports = new HashMap<>();
 
   private final Map<Position, Made> made = new TreeMap<>();
+ private final Map<Position, ReturnedRoom> returned = new HashMap<>();
 
   LoggedRefunds(String workspace, WorkBiller biller) {
     this.biller = biller;
@@ -169,7 +171,8 @@ final class LoggedRefunds {
 
   private void count(WorkLine line, Bill bill, Cost cost) {
     Position key = line.decidedAt(line.position());
-    for (int id :
+ returned.putIfAbsent(line.position(), ReturnedRoom.NONE);
+ for (int id :
         Refunds.limitsOf(
             budgets.limitSet(),
             cost,
@@ -178,6 +181,7 @@ final class LoggedRefunds {
       Limit limit = budgets.limitSet().limit(id);
       MergedBudget budget = budgets.periods().at(id, line.timeMs());
       Refunded refunded = new Claim.Refund(cost, bill.decidedAtMs).in(limit, budget.period);
+      returned.computeIfPresent(line.position(), (_, room) -> room.plus(budgets.limitSet(), limit, refunded));
       if (limit.spec().isPooled() && work.hasRefund(line)) {
         budget.uncountFromLaterHolders(refunded, budgets.startMs());
       }
@@ -254,7 +258,7 @@ final class LoggedRefunds {
                     own.record().decidedAtMs(),
                     refund.cost,
                     refund.whole,
-                    budgets.formats().at(timeMs) >= 7);
+                    budgets.formats().at(timeMs) >= 7, budgets.formats().at(timeMs) >= 8 ? returned.get(key) : null);
             items.add(
                 new RestoreItem.OfRecord(
                         record.positionFor(key), Math.max(timeMs, own.endedAtMs()), record)

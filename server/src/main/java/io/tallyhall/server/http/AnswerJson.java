@@ -1,5 +1,7 @@
 package io.tallyhall.server.http;
 
+import io.tallyhall.api.PaidBy;
+import java.util.Map;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -110,6 +112,13 @@ final class AnswerJson {
       }
       case Answer.Refunded refunded -> {
         amounts("amounts", refunded.amounts());
+        if (refunded.returned() != null) {
+          json.writeObjectFieldStart("returned");
+          for (Map.Entry<String, Long> room : refunded.returned().entrySet()) {
+            json.writeNumberField(room.getKey(), room.getValue());
+          }
+          json.writeEndObject();
+        }
         instant("decided_at", refunded.decidedAtMs());
         replayed(refunded.replayed());
       }
@@ -186,6 +195,14 @@ final class AnswerJson {
     json.writeNumberField("remaining", usage.remaining());
     json.writeNumberField("overage", usage.overage());
     json.writeNumberField("refunded", usage.refunded());
+    PaidBy paid = usage.paidBy();
+    if (paid != null) {
+      json.writeNumberField("from_size", paid.size());
+      json.writeNumberField("from_grants", paid.grants());
+      json.writeNumberField("from_credit", paid.credit());
+      json.writeNumberField("credit_expired", paid.creditExpired());
+      json.writeNumberField("credit_left", paid.creditLeft());
+    }
     if (usage.nextLimit() != usage.limit()) {
       json.writeNumberField("next_limit", usage.nextLimit());
     }

@@ -45,7 +45,7 @@ public final class UsageRows {
     Limit limit = account.limitSet().limit(budget.limit());
     boolean isEmpty =
         standing(account, budget, sum).work() + sum.refunded().amount() == 0
-            && sum.openHolds() == 0;
+            && sum.openHolds() == 0 && account.peek(budget).pool().adjustments().paidBy() == null;
     return isEmpty && !limit.isLiveIn(account.peek(budget).period())
         ? null
         : evenIfEmpty(account, budget, sum, closed, nowMs);
@@ -62,6 +62,7 @@ public final class UsageRows {
     LimitKind kind = LimitKind.ofOneCounter(limit.spec());
     // Home knows such holds as of the same instant as the work that they became.
     boolean sliding = kind.windowMs() > 0;
+boolean isFinal = closed && !account.wallets().keepsOpen(limit.id(), pool);
     return new LimitUsage(
         limit.name(),
         limit.spec().meter(),
@@ -71,14 +72,14 @@ public final class UsageRows {
         nextLimit(account, limit, pool, standing.limit()),
         period.startMs(),
         period.endMs(),
-        closed && !account.wallets().keepsOpen(limit.id(), pool),
+        isFinal,
         !limit.live(),
         standing.overage(),
         falling(pool, standing),
         refunded,
         sliding ? SlidingLimit.asRead(account, pool.pool().window(), kind.windowMs(), nowMs) : null,
-        kind.isSoft());
-  }
+        kind.isSoft(), isFinal ? pool.pool().adjustments().paidBy() : null);
+}
 
   /** As it stood with that limit and that much work. What was held then is not known. */
   public static LimitUsage before(

@@ -101,7 +101,7 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
     if (keeper.home.hasPeriod(live.id(), reachedMs)) {
       return reachedMs;
     }
-    return keeper.home.wallets().rollsOver(live)
+    return keeper.home.wallets().needsIdlePeriods(live)
         ? Answer.NEVER
         : keeper.home.periods(live.id()).gapAround(reachedMs).endMs();
   }

@@ -2,6 +2,7 @@ package io.tallyhall.ledger.budget;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.ledger.wallet.Outlook;
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
@@ -17,7 +18,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a workspace's wallets, which only its home has. From cluster format 7, a limit's name and
+ * Finds a workspace's wallets, which only its home has. From cluster format 7, a limit's name and
  * meter get one with their first grant, rollover or successor. It sets the caps of their budgets.
  */
 public record Wallets(Account account) {
@@ -76,6 +77,17 @@ public record Wallets(Account account) {
       weight += schedule.wallet.outlook().weight();
     }
     return weight;
+  }
+
+  public boolean lackReceipts() {
+    return account.schedules.stream().anyMatch(schedule -> !schedule.wallet.keepsReceipts());
+  }
+
+  /** From cluster format 8. The account must be ready to be changed. */
+  public void beginReceipts() {
+    account.schedules.stream()
+        .filter(schedule -> !schedule.wallet.keepsReceipts())
+        .forEach(schedule -> schedule.wallet.beginReceipts(schedule.reachedMs));
   }
 
   /** Whether one is waiting to be opened. */
@@ -201,9 +213,9 @@ public record Wallets(Account account) {
   }
 
   /** If not, a period of that limit that nobody has opened changes nothing in its open wallet. */
-  public boolean rollsOver(Limit live) {
-    return live.size() > 0
-        && wallet(live.id()).outlook().rollsOverBelow(live.spec().extras().rollover());
+  public boolean needsIdlePeriods(Limit live) {
+    Outlook outlook = wallet(live.id()).outlook();
+    return (live.size() > 0 && outlook.rollsOverBelow(live.spec().extras().rollover())) || outlook.hasCreditToTellOf();
   }
 
   boolean isInOpenSpan(int limit, Allotment pool, long keyMs) {

@@ -131,9 +131,9 @@ public sealed interface KeyRecord extends KeyState {
    * @param whole whether it was all that the key had billed
    * @param isNamedByItsKey whether its row's id leaves out the time of its key's decision, which a
    *     log may lack; from cluster format 7
+   * @param returned null before cluster format 8
    */
-  record Refund(
-      long decidedAtMs, long keyDecidedAtMs, Cost cost, boolean whole, boolean isNamedByItsKey)
+  record Refund(long decidedAtMs, long keyDecidedAtMs, Cost cost, boolean whole, boolean isNamedByItsKey, @Nullable ReturnedRoom returned)
       implements KeyRecord {
     public static Position positionOf(Position key, long keyDecidedAtMs) {
       return EndedHold.positionOf(key, keyDecidedAtMs, 0);

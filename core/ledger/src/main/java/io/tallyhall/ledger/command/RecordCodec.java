@@ -55,6 +55,7 @@ public final class RecordCodec {
   // The flags of a refund.
   static final int WHOLE_REFUND = 1;
   static final int NAMED_BY_KEY = 2;
+ private static final int ROOM_FOLLOWS = 4;
 
   /** The flags of a {@link #REPORTED} commit. */
   private static final int GROWN = 1;
@@ -94,7 +95,9 @@ public final class RecordCodec {
       }
       case KeyRecord.Refund refund -> {
         refund.cost().write(out.u8(REFUND).varint(refund.keyDecidedAtMs()));
-        out.u8(refundFlags(refund.whole(), refund.isNamedByItsKey()));
+        ReturnedRoom returned = refund.returned();
+out.u8(refundFlags(refund.whole(), refund.isNamedByItsKey()) | (returned == null ? 0 : ROOM_FOLLOWS));
+if (returned != null) { returned.write(out); }
       }
       case LimitChange made -> {
         made.change().write(out.u8(LIMIT_CHANGE));
@@ -142,9 +145,9 @@ public final class RecordCodec {
   private static KeyRecord readRefund(long endedAtMs, ByteReader in) {
     long keyDecidedAtMs = in.varint();
     Cost cost = Cost.read(in);
-    int flags = in.upTo(WHOLE_REFUND | NAMED_BY_KEY);
-    return new KeyRecord.Refund(
-        endedAtMs, keyDecidedAtMs, cost, (flags & WHOLE_REFUND) != 0, (flags & NAMED_BY_KEY) != 0);
+    int flags = in.upTo(WHOLE_REFUND | NAMED_BY_KEY | ROOM_FOLLOWS);
+ return new KeyRecord.Refund(
+        endedAtMs, keyDecidedAtMs, cost, (flags & WHOLE_REFUND) != 0, (flags & NAMED_BY_KEY) != 0, (flags & ROOM_FOLLOWS) == 0 ? null : ReturnedRoom.read(in));
   }
 
   private static void writeCommit(Committed made, long endedAtMs, ByteWriter out) {

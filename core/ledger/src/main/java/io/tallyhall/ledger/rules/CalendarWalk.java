@@ -71,7 +71,7 @@ public final class CalendarWalk {
   private List<Period> firstGap(Limit live) {
     List<Period> gap = new ArrayList<>();
     long atMs = home.wallets().timeOf(live.id());
-    if (atMs <= throughMs && !home.wallets().rollsOver(live)) {
+    if (atMs <= throughMs && !home.wallets().needsIdlePeriods(live)) {
       atMs = throughMs;
     }
     while (atMs <= throughMs && gap.size() < MOST_PERIODS) {

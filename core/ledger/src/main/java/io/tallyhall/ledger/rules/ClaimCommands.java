@@ -88,7 +88,7 @@ record ClaimCommands(
       pending = PendingClaim.of(account, onNewKey, timeMs);
     } else if (mayClaim.command() instanceof Command.Refund refund) {
       account = accounts.get(position, refund.rank());
-      pending = Refunds.claimOf(account, refund, timeMs);
+      pending = Refunds.claimOf(ledger, account, refund, timeMs);
     } else if (mayClaim.command() instanceof Command.Grow grow && !isDue(position)) {
       Hold hold = requireNonNull(holds.get(position));
       account = accounts.get(position, hold.rank());

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.rules;
 
+import io.tallyhall.ledger.command.ReturnedRoom;
 import io.tallyhall.api.Party;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Claim;
@@ -73,17 +74,22 @@ public final class Refunds {
         : Outcome.Plain.NO_PERIOD;
   }
 
-  static PendingClaim claimOf(Account account, Command.Refund refund, long timeMs) {
+  static PendingClaim claimOf(LedgerState ledger, Account account, Command.Refund refund, long timeMs) {
     List<Claim.Line> lines =
         refund.limits().stream()
             .map(limit -> new Claim.Line(limit, account.peek(limit, timeMs).period(), 0, 0))
             .toList();
     Claim.Refund work = refund.work();
+    ReturnedRoom returned = ReturnedRoom.NONE;
+    for (Claim.Line line : lines) {
+      Limit limit = account.limitSet().limit(line.limit());
+      returned = returned.plus(account.limitSet(), limit, work.in(limit, line.period()));
+    }
     return new PendingClaim(
         refund.position(),
         new Claim(Claim.Kind.REFUND, timeMs, 0, lines, work, account.limitSet().hasWallets()),
         new KeyRecord.Refund(
-            timeMs, work.billedAtMs(), work.cost(), refund.whole(), refund.isNamedByItsKey()),
+            timeMs, work.billedAtMs(), work.cost(), refund.whole(), refund.isNamedByItsKey(), ledger.usesFormat8() ? returned : null),
         refund.details());
   }
 

@@ -106,10 +106,18 @@ public final class Outlook {
     return state.rolledOver() < balance;
   }
 
+  /** Whether an idle period's row would show credit that is left or has expired. */
+  public boolean hasCreditToTellOf() {
+    return state.nextReceipt != null
+        && (new Receipts(state).haveAnUntoldExpiry()
+            || live().anyMatch(it -> it.isBoughtCredit() && it.left > 0)
+            || state.pledges().hasAny(Source::isBoughtCredit));
+  }
+
   /** Whether only one period's own size pays, in one span. A budget can count that alone. */
   public boolean hasOnlyASize() {
     return state.periods.stream().allMatch(Outlook::isPlain)
-        && granted() == 0
+        && granted() == 0 && !new Receipts(state).haveAnUntoldExpiry()
         && live().noneMatch(source -> source.isCredit() && source.left > 0);
   }
 

@@ -32,6 +32,7 @@ final class PeriodSpending {
   final Parts reach = new Parts();
 
   Stage stage = Stage.REPLACED;
+ Receipt receipt = new Receipt();
 
   /** A limit and its successor spend the same size. */
   Source size;
@@ -161,6 +162,17 @@ final class PeriodSpending {
   void noteSpare(Source source, long more) {
     if (!isCurrent()) {
       reach.add(source, more);
+    }
+  }
+
+  /** After it has taken that much from a source. */
+  void noteDrawn(Source source, long amount) {
+    noteSpare(source, -amount);
+    if (receipt.expiriesAfterMs != Receipt.NO_EXPIRIES
+        && source.isBoughtCredit()
+        && !source.isTakenBack()
+        && source.expiresAtMs > key.periodEndMs()) {
+      receipt.creditLeft -= amount;
     }
   }
 

@@ -96,6 +96,15 @@ final class Source implements Comparable<Source> {
     return kind.compareTo(Kind.PLAIN_GRANT) > 0;
   }
 
+  /** Unlike the rollover balance, which is made of sizes. */
+  boolean isBoughtCredit() {
+    return kind == Kind.EXPIRING_CREDIT || kind == Kind.LASTING_CREDIT;
+  }
+
+  boolean standsForBoughtCredit() {
+    return isBoughtCredit() || kind == Kind.REFUNDED;
+  }
+
   boolean paysAfter(Source other) {
     return compareTo(other) > 0;
   }

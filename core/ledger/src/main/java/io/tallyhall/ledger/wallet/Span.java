@@ -82,7 +82,7 @@ final class Span {
     parts.add(source, amount);
     addPaid(amount);
     source.left -= amount;
-    period.noteSpare(source, -amount);
+    period.noteDrawn(source, amount);
   }
 
   void giveBack(Source source, long amount) {

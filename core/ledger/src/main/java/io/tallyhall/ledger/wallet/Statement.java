@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.wallet;
 
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.ledger.limits.CounterKey;
 
 /**
@@ -10,6 +12,7 @@ import io.tallyhall.ledger.limits.CounterKey;
  * @param keptForHolds the part of its limit that ended grants have pledged, which only their holds
  *     may use
  * @param aboveItsSize by how much its usage keeps its limit above a cut
+ * @param paidBy see {@link io.tallyhall.api.LimitUsage#paidBy}
  */
 public record Statement(
     CounterKey period,
@@ -17,4 +20,4 @@ public record Statement(
     long debt,
     long refunded,
     long keptForHolds,
-    long aboveItsSize) {}
+    long aboveItsSize, @Nullable PaidBy paidBy) {}

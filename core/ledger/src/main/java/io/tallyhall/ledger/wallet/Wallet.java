@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class Wallet {
-  private static final int WALLET_BYTES = 240;
+  private static final int WALLET_BYTES = 296;
   private static final int SOURCE_BYTES = 200;
-  private static final int PERIOD_BYTES = 440;
+  private static final int PERIOD_BYTES = 496;
   private static final int SPAN_BYTES = 240;
   private static final int PART_BYTES = 64;
 
@@ -140,6 +140,15 @@ public final class Wallet {
     new Folding(state).fold(oldestKeysSpan, oldestPeriodMs);
   }
 
+  public boolean keepsReceipts() {
+    return state.nextReceipt != null;
+  }
+
+  /** From now on, a final period's {@link #statement} says what has paid for it. */
+  public void beginReceipts(long reachedMs) {
+    new Receipts(state).begin(reachedMs);
+  }
+
   public void forgetFinalPeriods() {
     state.periods.removeIf(PeriodSpending::isFinal);
   }
@@ -220,7 +229,7 @@ public final class Wallet {
         spending.debt(),
         spending.refunded,
         kept,
-        Math.max(0, -spending.size.left));
+        Math.max(0, -spending.size.left), new Receipts(state).of(spending));
   }
 
   private Reading reading(PeriodSpending spending) {

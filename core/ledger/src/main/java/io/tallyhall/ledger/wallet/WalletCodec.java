@@ -12,6 +12,9 @@ import java.util.function.Supplier;
 
 /** A wallet as bytes. Periods and spans name their sources by serial number. */
 final class WalletCodec {
+  /** Set in the stored serial number, so that a wallet of cluster format 7 keeps its bytes. */
+  private static final long RECEIPTS_FOLLOW = 1L << 62;
+
   private final Supplier<ByteReader> pieces;
   private final Map<Long, Source> bySerial = new HashMap<>();
 
@@ -20,20 +23,29 @@ final class WalletCodec {
   }
 
   static void write(WalletState state, Supplier<ByteWriter> pieces) {
-    pieces.get().varint(state.lastSerial).varint(state.spanNumber).varint(state.sources.size());
+    pieces.get().varint(state.lastSerial | (state.nextReceipt == null ? 0 : RECEIPTS_FOLLOW)).varint(state.spanNumber).varint(state.sources.size());
     state.sources.forEach(source -> writeSource(source, pieces.get()));
     pieces.get().varint(state.periods.size());
     state.periods.forEach(period -> writePeriod(period, pieces));
+    if (state.nextReceipt != null) {
+      state.nextReceipt.write(pieces.get());
+      state.periods.forEach(period -> period.receipt.write(pieces.get()));
+    }
   }
 
   WalletState read() {
     ByteReader in = pieces.get();
     WalletState state = new WalletState();
-    state.lastSerial = in.varint();
+    long head = in.varint();
+state.lastSerial = head & ~RECEIPTS_FOLLOW;
     state.spanNumber = in.varint();
     readEach(in, piece -> state.sources.add(readSource(piece)));
     state.sources.sort(null);
     readEach(pieces.get(), piece -> state.periods.add(readPeriod(piece)));
+    if ((head & RECEIPTS_FOLLOW) != 0) {
+      state.nextReceipt = Receipt.read(pieces.get());
+      state.periods.forEach(period -> period.receipt = Receipt.read(pieces.get()));
+    }
     return state;
   }
 

@@ -26,6 +26,9 @@ final class WalletState {
   long lastSerial;
   long spanNumber;
 
+  /** For the next period that is current at its end; null until it keeps {@link Receipts}. */
+  @Nullable Receipt nextReceipt;
+
   /** What the open span keeps during one event: see {@link #pinOpenSpan}. */
   private @Nullable Parts pinnedParts;
 

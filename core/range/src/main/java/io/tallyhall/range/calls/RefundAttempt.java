@@ -2,6 +2,7 @@ package io.tallyhall.range.calls;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.ledger.command.ReturnedRoom;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
@@ -249,7 +250,8 @@ final class RefundAttempt extends KeyAttempt {
   private void answer(KeyRecord.Refund made, boolean replayed) {
     Account account = requireNonNull(account());
     Amounts amounts = account.limitSet().amountsOf(made.cost());
-    Answer refunded = new Answer.Refunded(amounts, made.decidedAtMs(), replayed);
+    ReturnedRoom room = made.returned();
+    Answer refunded = new Answer.Refunded(amounts, made.decidedAtMs(), replayed, room == null ? null : room.byName(account.limitSet()));
     if (request.amounts().isEmpty()
         ? !made.whole()
         : !request.amounts().withoutZeros().equals(amounts)) {

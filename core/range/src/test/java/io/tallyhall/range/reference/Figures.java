@@ -30,6 +30,15 @@ public final class Figures {
     add(row, "final", isFinal && used + overage + refunded > 0 ? 1 : 0);
   }
 
+  /** For a final row. One that has had only its size does not say so. */
+  public void payers(Row row, long size, long grants, long credit, long expired, long left) {
+    add(row, "from_size", grants + credit + expired + left > 0 ? size : 0);
+    add(row, "from_grants", grants);
+    add(row, "from_credit", credit);
+    add(row, "credit_expired", expired);
+    add(row, "credit_left", left);
+  }
+
   public void remaining(String owner, long amount) {
     add(owner, "remaining", amount);
   }

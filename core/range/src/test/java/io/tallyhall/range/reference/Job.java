@@ -1,5 +1,7 @@
 package io.tallyhall.range.reference;
 
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ final class Job {
   private long total;
   private long shortfall;
   private long refunded;
+private final Map<String, Long> returned = new TreeMap<>();
   private boolean wasRefundedWhole;
 
   Job(Limits limits) {
@@ -125,7 +128,7 @@ final class Job {
       return refusal();
     } else if (refunded > 0) {
       return (asked == 0 ? wasRefundedWhole : asked == refunded)
-          ? "refunded " + refunded
+          ? "refunded " + refunded + " returned " + returned
           : "mismatch";
     } else if (amount > billed()) {
       return "invalid";
@@ -133,10 +136,15 @@ final class Job {
     wasRefundedWhole = amount == billed();
     for (Bill bill : bills.reversed()) {
       long part = Math.min(bill.amount, amount - refunded);
-      bill.tallies.forEach(tally -> tally.latest().refund(part, nowMs));
+      for (Tally tally : bill.tallies) {
+        if (part > 0 && tally instanceof Span span) {
+          returned.merge(span.limit().terms.name(), span.period.hasEnded ? 0 : part, Long::sum);
+        }
+        tally.latest().refund(part, nowMs);
+      }
       refunded += part;
     }
-    return "refunded " + amount;
+    return "refunded " + amount + " returned " + returned;
   }
 
   private boolean grow(long size) {

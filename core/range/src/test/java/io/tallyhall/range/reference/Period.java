@@ -1,5 +1,6 @@
 package io.tallyhall.range.reference;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +26,13 @@ final class Period {
   long refunded;
   boolean hasEnded;
   boolean isFinal;
+
+  /** The credit that has expired since the period before it ended, if it ended as the current one. */
+  @Nullable List<Source> expiries;
+
+  long creditExpired;
+  long creditLeft;
+
 
   private final List<Source> credits;
 
@@ -179,6 +187,10 @@ final class Period {
     }
   }
 
+  long paidBy(Predicate<Source> wanted) {
+    return total(span -> span.parts.keySet().stream().filter(wanted).mapToLong(span::part).sum());
+  }
+
   long total(ToLongFunction<Span> figure) {
     return spans.stream().mapToLong(figure).sum();
   }
@@ -207,6 +219,9 @@ final class Period {
   }
 
   private void note(Source source, long amount) {
+    if (expiries != null && source.isBought() && !source.isTakenBack && source.expiresAtMs > endMs) {
+      creditLeft += amount;
+    }
     if (reach != null) {
       reach.merge(source, amount, Long::sum);
     }

@@ -21,6 +21,7 @@ final class PlainWallet {
   private Source rollover = newBalance();
   private @Nullable Period current;
   private int spansMade;
+ private List<Source> untoldExpiries = new ArrayList<>();
 
   Span openSpan() {
     return requireNonNull(current).spans.getLast();
@@ -98,6 +99,7 @@ final class PlainWallet {
       if (credit.isLive() && credit.expiresAtMs == nowMs) {
         end(credit);
         credit.isExpired = true;
+untoldExpiries.add(credit);
       }
     }
     balance();
@@ -108,6 +110,13 @@ final class PlainWallet {
     Period last = current;
     if (last != null && last.hasEnded) {
       leaveCurrent();
+      last.expiries = untoldExpiries;
+      untoldExpiries = new ArrayList<>();
+      last.creditLeft =
+          credits.stream()
+              .filter(it -> it.isBought() && it.isLive())
+              .mapToLong(it -> left(it) - last.total(span -> span.pledged(it)))
+              .sum();
       if (last.limit.isLive) {
         last.size.startRolling(rollover, last.limit.terms.rollover(), left(rollover));
         enter(last.limit, null, nowMs);
@@ -146,6 +155,18 @@ final class PlainWallet {
     Set<Job> openHolds = new HashSet<>();
     unsettled.forEach(it -> it.spans.forEach(span -> openHolds.addAll(span.holds.keySet())));
     unsettled.forEach(period -> period.turnFinalUnlessWaiting(openHolds, unsettled));
+    unsettled.stream().filter(period -> period.isFinal).forEach(this::noteExpired);
+  }
+
+  private void noteExpired(Period period) {
+    if (period.expiries != null) {
+      long spentAgain =
+          periods.stream()
+              .mapToLong(it -> it.paidBy(room -> room.kind == Source.Kind.REFUNDED && period.grants.contains(room)))
+              .sum();
+      long unspent = period.expiries.stream().filter(it -> !it.isTakenBack).mapToLong(this::left).sum();
+      period.creditExpired = Math.max(0, unspent - spentAgain);
+    }
   }
 
   void read(String name, Figures figures) {
@@ -158,6 +179,11 @@ final class PlainWallet {
           period.refunded,
           period.total(Span::held),
           period.isFinal);
+      if (period.isFinal) {
+        long grants = period.paidBy(it -> it.kind == Source.Kind.PLAIN_GRANT);
+        long credit = period.paidBy(it -> it.isBought() || it.kind == Source.Kind.REFUNDED);
+        figures.payers(period.limit.row(name, period.endMs), period.paidBy(_ -> true) - grants - credit, grants, credit, period.creditExpired, period.creditLeft);
+      }
     }
     if (current != null && current.limit.isLive) {
       figures.remaining(name, current.remaining());

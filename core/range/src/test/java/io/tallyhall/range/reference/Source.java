@@ -46,6 +46,10 @@ class Source {
     return !isExpired && !isTakenBack;
   }
 
+  boolean isBought() {
+    return kind == Kind.CREDIT && !key.equals("rollover");
+  }
+
   long spare() {
     return isLive() ? Math.max(0, free) : 0;
   }
