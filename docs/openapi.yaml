@@ -1556,7 +1556,7 @@ components:
       type: object
       description: >-
         The meter defaults to the name, and the zone to the anchor's offset or else UTC. Without
-        `replace`, only `limit`, `rollover` and `alert_at` can change. An option that is left out
+        `replace`, only `limit`, `rollover` and the alerts can change. An option that is left out
         keeps its value.
       additionalProperties: false
       required: [limit, period]
@@ -1571,6 +1571,7 @@ components:
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
         alert_at: { $ref: "#/components/schemas/AlertAt" }
+        alert_below: { $ref: "#/components/schemas/AlertBelow" }
         rollover: { $ref: "#/components/schemas/Amount", description: "A period's unspent size becomes credit, up to this balance." }
         if_version: { $ref: "#/components/schemas/Amount" }
         replace: { type: boolean, description: "Lets the other fields change too, in one step." }
@@ -1589,6 +1590,7 @@ components:
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
         alert_at: { $ref: "#/components/schemas/AlertAt" }
+        alert_below: { $ref: "#/components/schemas/AlertBelow" }
         rollover: { $ref: "#/components/schemas/Amount", description: "A period's unspent size becomes credit, up to this balance." }
     PutPlan:
       description: An option that is left out keeps its value.
@@ -1780,16 +1782,19 @@ components:
             `range`, it is refused unless all such ranges of the node lack the same voter.
     AlertAt:
       type: array
-      description: The percentages of the limit at which the webhook is told. Without any, the limit raises no alerts.
+      description: The percentages of the limit at which the webhook is told. On a limit for each subject or member, a PUT that gives it must give `per` too.
       maxItems: 16
       items: { type: integer, minimum: 1, maximum: 1000 }
+    AlertBelow:
+      $ref: "#/components/schemas/Amount"
+      description: The webhook is told when less than this is unspent, once after each top-up. 0 turns it off.
     Alert:
       type: object
       description: What is posted to the webhook, with the headers of Standard Webhooks.
       additionalProperties: false
       required: [type, timestamp, data]
       properties:
-        type: { type: string, enum: [threshold, first_denial, final] }
+        type: { type: string, enum: [threshold, first_denial, final, low_balance] }
         timestamp: { $ref: "#/components/schemas/Instant" }
         data:
           type: object
@@ -1798,6 +1803,9 @@ components:
           properties:
             workspace: { type: string }
             percent: { type: integer, description: Only for a threshold. }
+            subject: { type: string, description: Only on a limit for each subject or member. }
+            member: { type: string, description: Only on a limit for each member. }
+            balance: { $ref: "#/components/schemas/Amount", description: "Only for a low balance. What is unspent, whatever is held." }
             usage: { $ref: "#/components/schemas/Usage" }
     PutWebhook:
       type: object
@@ -2039,6 +2047,7 @@ components:
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
         alert_at: { $ref: "#/components/schemas/AlertAt" }
+        alert_below: { $ref: "#/components/schemas/AlertBelow" }
         rollover: { $ref: "#/components/schemas/Amount", description: "A period's unspent size becomes credit, up to this balance." }
         version: { $ref: "#/components/schemas/Amount" }
     LimitAnswer:
@@ -2058,6 +2067,7 @@ components:
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
         alert_at: { $ref: "#/components/schemas/AlertAt" }
+        alert_below: { $ref: "#/components/schemas/AlertBelow" }
         rollover: { $ref: "#/components/schemas/Amount", description: "A period's unspent size becomes credit, up to this balance." }
         version: { $ref: "#/components/schemas/Amount" }
     Limits:

@@ -5,7 +5,7 @@ It is the test package `io.tallyhall.range.reference`, and imports nothing of th
 
 ## How it is used
 
-`AgainstReferenceTest` takes each step of a seeded history on the real ledger and on the reference. It compares each answer's status and amounts. At each read, it compares every row's `used`, `overage`, `refunded`, `held` and `final`, each limit's `remaining`, and each grant's `left`.
+`AgainstReferenceTest` takes each step of a seeded history on the real ledger and on the reference. It compares each answer's status and amounts. At each read, it compares every row's `used`, `overage`, `refunded`, `held` and `final`, [what paid](what-paid.md) for each final row, each limit's `remaining`, and each grant's `left`.
 The ledger runs in the range tests' rig, where it is split and merged, changes leaders, and loses one range or all of them while events come due. The reference ignores those steps, so they must change no figure.
 
 ```sh

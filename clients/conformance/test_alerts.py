@@ -47,6 +47,22 @@ def test_a_soft_limit_is_passed_with_a_signed_alert(
     assert verified(Post(post.headers, post.body + " "), secret) is None
 
 
+def test_a_low_balance_and_a_subjects_threshold_are_told(
+    client: Driver, cluster: Cluster, workspace: str
+) -> None:
+    limit = {"name": "images", "limit": 10, "period": "lifetime"}
+    each = {"meter": "images", "limit": 5, "period": "lifetime", "per": "subject", "alert_at": [80]}
+    with Receiver() as receiver, webhook(cluster, receiver.url):
+        assert client("put_limit", workspace, **limit, alert_below=7)["status"] == "ok"
+        assert client("put_limit", workspace, **limit)["status"] == "ok"
+        cluster.ask("PUT", f"/v1/workspaces/{workspace}/limits/each", each)
+        charged = client("charge", workspace, amounts={"images": 4}, subject="ann")
+        assert charged["status"] == "allowed"
+        alerts = [json.loads(post.body) for post in receiver.wait_for(workspace, 2)]
+    told = {it["type"]: (it["data"].get("subject"), it["data"].get("balance")) for it in alerts}
+    assert told == {"low_balance": (None, 6), "threshold": ("ann", None)}
+
+
 @contextmanager
 def an_unsent_alert(cluster: Cluster) -> Iterator[None]:
     """For around a backup and its restore, after which it must come with the same id and secret."""

@@ -100,6 +100,7 @@ final class Driver {
         spec = spec.withRollover(fields.path("rollover").asLong());
         long[] percentages = fields.path("alert_at").valueStream().mapToLong(JsonNode::asLong).toArray();
         spec = spec.withSoft(fields.has("soft")).withAlertAt(percentages);
+        spec = fields.has("alert_below") ? spec.withAlertBelow(fields.path("alert_below").asLong()) : spec;
         long size = fields.path("limit").asLong();
         Field[] given = Stream.of(Field.values()).filter(it -> fields.has(it.toString())).toArray(Field[]::new);
         yield json(

@@ -119,7 +119,7 @@ for await (const line of createInterface({ input: process.stdin })) {
     usage: () => client.usage(workspace, { includeDeleted: fields.include_deleted }),
     put_limit: () => {
       const { per, every, sliding, rollover, soft, alert_at: alertAt } = fields;
-      const kind = { per, every, sliding, rollover, soft, alertAt };
+      const kind = { per, every, sliding, rollover, soft, alertAt, alertBelow: fields.alert_below };
       return client.putLimit(workspace, name, { limit, period, replace, ...kind });
     },
     override_limit: () => client.overrideLimit(workspace, party, name, limit),

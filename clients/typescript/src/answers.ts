@@ -48,6 +48,7 @@ export interface Limit {
   sliding?: true;
   soft?: true;
   alert_at?: number[];
+  alert_below?: number;
   rollover?: number;
   version: number;
 }

@@ -68,6 +68,7 @@ const LIMIT: Argument[] = [
   "sliding",
   "soft",
   "alertAt",
+  "alertBelow",
   "rollover",
   "timeZone",
   "anchor",

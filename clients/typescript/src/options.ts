@@ -108,7 +108,7 @@ export interface FeedOptions {
   pageSize?: number;
 }
 
-/** An option that is left out keeps its value. `rollover: 0` and `alertAt: []` turn those off. */
+/** An option that is left out keeps its value. 0 or `[]` turns off an alert or the rollover. */
 export interface LimitOptions {
   limit: number;
   period: Period;
@@ -123,6 +123,8 @@ export interface LimitOptions {
   soft?: boolean;
   /** Percentages of the limit at which the webhook is told. */
   alertAt?: readonly number[];
+  /** The webhook is told when less than this is unspent. */
+  alertBelow?: number;
   /** A period's unspent size becomes credit, up to this balance. */
   rollover?: number;
   timeZone?: string;

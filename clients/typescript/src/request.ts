@@ -69,6 +69,7 @@ const TYPES = {
   sliding: "boolean",
   soft: "boolean",
   alertAt: "array",
+  alertBelow: "number",
   rollover: "number",
   period: "string",
   meter: "string",

@@ -78,6 +78,7 @@ class Limit:
     soft: bool = False
     alert_at: list[int] | None = None
     rollover: int = 0
+    alert_below: int = 0
 
 
 @dataclass(frozen=True)

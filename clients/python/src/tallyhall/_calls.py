@@ -246,6 +246,7 @@ class Calls(ABC, Generic[Result]):
         sliding: bool | None = None,
         soft: bool | None = None,
         alert_at: Sequence[int] | None = None,
+        alert_below: int | None = None,
         rollover: int | None = None,
         time_zone: str | None = None,
         anchor: datetime | Literal["none"] | None = None,
@@ -255,7 +256,7 @@ class Calls(ABC, Generic[Result]):
     ) -> Result:
         """Creates a limit or changes its size. With `replace`, anything else may change too.
 
-        An option that is left out keeps its value. `rollover=0` and `alert_at=[]` turn those off.
+        An option that is left out keeps its value. 0 or `[]` turns off an alert or the rollover.
 
         It takes effect once for the key. Without a key, one is made.
         """
@@ -268,6 +269,7 @@ class Calls(ABC, Generic[Result]):
             sliding=sliding,
             soft=soft,
             alert_at=None if alert_at is None else list(alert_at),
+            alert_below=alert_below,
             rollover=rollover,
             time_zone=time_zone,
             anchor=anchor if isinstance(anchor, str) else _instant(anchor),

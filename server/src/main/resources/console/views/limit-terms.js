@@ -1,6 +1,6 @@
 import { count } from "../widgets.js";
 
-/** @typedef {{name: string, limit: number, meter: string, period: string, time_zone: string, anchor?: string, every?: number, sliding?: boolean, soft?: boolean, per?: string, rollover?: number, alert_at?: number[]}} Limit */
+/** @typedef {{name: string, limit: number, meter: string, period: string, time_zone: string, anchor?: string, every?: number, sliding?: boolean, soft?: boolean, per?: string, rollover?: number, alert_at?: number[], alert_below?: number}} Limit */
 
 /**
  * All but its name and size, such as "tokens in any 5 seconds, for each subject".
@@ -14,6 +14,7 @@ export function describeLimit(limit) {
     limit.soft && "soft",
     limit.rollover && `rolls over up to ${count(limit.rollover)}`,
     limit.alert_at && `alerts at ${limit.alert_at.map((percent) => `${percent}%`).join(" and ")}`,
+    limit.alert_below && `alerts below ${count(limit.alert_below)} left`,
   ]
     .filter(Boolean)
     .join(", ");

@@ -22,14 +22,21 @@ public enum Field {
   LimitSpec copy(LimitSpec from, LimitSpec to) {
     return switch (this) {
       case METER -> to.withMeter(from.meter());
-      case PER -> to.withPer(from.per());
+      case PER -> {
+        // Thresholds for each subject are other ones than a workspace's, so neither is implied.
+        Rules.check(!to.withPer(from.per()).alertsParties() || !to.isPooled(), "alert_at needs per");
+        yield to.withPer(from.per());
+      }
       case SLIDING -> to.withSliding(from.sliding());
       case EVERY -> to.withEvery(from.every());
       case SOFT -> to.withSoft(from.soft());
       case TIME_ZONE -> to.withCalendar(from.timeZone(), to.anchorMs());
       case ANCHOR -> to.withCalendar(to.timeZone(), from.anchorMs());
       case ROLLOVER -> to.withRollover(from.extras().rollover());
-      case ALERT_AT -> to.with(from.extras().withRollover(to.extras().rollover()));
+      case ALERT_AT ->
+          from.isPooled() == to.isPooled()
+              ? to.with(new LimitExtras(from.extras().alertAt(), to.extras().rollover(), to.extras().alertBelow()))
+              : to;
       case ITEMISE, DEFAULT -> to;
     };
   }

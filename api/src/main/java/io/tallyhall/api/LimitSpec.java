@@ -1,5 +1,6 @@
 package io.tallyhall.api;
 
+import java.util.List;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
@@ -57,7 +58,7 @@ public record LimitSpec(
         period != PeriodKind.LIFETIME || extras.rollover() == 0,
         "rollover needs a period that ends");
     if (!keepsWork || per != Per.WORKSPACE) {
-      extras.checkAbsent();
+      extras.checkWithoutGrants(keepsWork);
     }
   }
 
@@ -124,6 +125,21 @@ public record LimitSpec(
 
   public LimitSpec withAlertAt(long... percentages) {
     return with(extras.withAlertAt(percentages));
+  }
+
+  /** With 0, a PUT ends that alert. */
+  public LimitSpec withAlertBelow(long balance) {
+    return with(extras.withAlertBelow(balance));
+  }
+
+  /** Whether each subject or member has thresholds. */
+  public boolean alertsParties() {
+    return !isPooled() && !extras.alertAt().isEmpty();
+  }
+
+  /** Without what release 0.7.0 cannot read. Any other spec takes cluster format 8. */
+  public LimitSpec asFormat7() {
+    return with(new LimitExtras(isPooled() ? extras.alertAt() : List.of(), extras.rollover(), null));
   }
 
   public LimitSpec with(LimitExtras others) {

@@ -61,7 +61,16 @@ public record Omitted(int bits) {
     for (Field field : Field.values()) {
       filled = kept.has(field) ? copied(field, earlier, filled).orElse(filled) : filled;
     }
-    return filled;
+    return withLowBalanceOf(earlier, filled);
+  }
+
+  /** That option says by itself whether it is left out. Ending it where it is off changes nothing. */
+  private static LimitSpec withLowBalanceOf(LimitSpec earlier, LimitSpec given) {
+    Long own = given.extras().alertBelow();
+    boolean keeps = own == null || (own == 0 && earlier.extras().lowBalance() == 0);
+    return keeps && given.takesGrants()
+        ? given.with(given.extras().withAlertBelow(earlier.extras().alertBelow()))
+        : given;
   }
 
   /** The field, if any, that says what the limit counts and that {@link #fill} cannot keep. */

@@ -44,8 +44,11 @@ public record PlanLimit(String name, LimitSpec spec, long size) {
     if (spec.extras().rollover() > 0) {
       fields.put("rollover", spec.extras().rollover());
     }
-    if (spec.extras().hasAlerts()) {
+    if (!spec.extras().alertAt().isEmpty()) {
       fields.put("alert_at", spec.extras().alertAt());
+    }
+    if (spec.extras().lowBalance() > 0) {
+      fields.put("alert_below", spec.extras().lowBalance());
     }
     return fields;
   }

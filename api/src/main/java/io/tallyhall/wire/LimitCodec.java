@@ -114,9 +114,9 @@ final class LimitCodec implements FeatureCodec {
     } else if (answer instanceof Answer.Usage a) {
       writeUsage(a.limits(), version, out);
     } else if (answer instanceof Answer.Limit a) {
-      writeLimit(a, out.u8(LIMIT));
+      writeLimit(a, version, out.u8(LIMIT));
     } else if (answer instanceof Answer.Limits a) {
-      out.u8(LIMITS).list(a.limits(), LimitCodec::writeLimit);
+      out.u8(LIMITS).list(a.limits(), (limit, to) -> writeLimit(limit, version, to));
     } else if (answer instanceof Answer.Ticket a) {
       out.u8(TICKET).fixed64(a.number());
     } else if (answer instanceof Answer.Grants a) {
@@ -163,9 +163,13 @@ final class LimitCodec implements FeatureCodec {
     return in.remaining() < Long.BYTES ? 0 : in.fixed64();
   }
 
-  private static void writeLimit(Answer.Limit limit, ByteWriter out) {
-    limit.spec().write(out.string(limit.name()));
+  private static void writeLimit(Answer.Limit limit, int version, ByteWriter out) {
+ readable(limit.spec(), version).write(out.string(limit.name()));
     out.varint(limit.size()).varint(limit.version());
+  }
+
+  static LimitSpec readable(LimitSpec spec, int version) {
+    return version == Hello.OLDEST_VERSION ? spec.asFormat7() : spec;
   }
 
   private static Answer.Limit readLimit(ByteReader in) {

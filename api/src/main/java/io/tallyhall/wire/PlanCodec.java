@@ -58,15 +58,19 @@ final class PlanCodec implements FeatureCodec {
   @Override
   public boolean write(Answer answer, int version, ByteWriter out) {
     if (answer instanceof PlanView a) {
-      a.write(out.u8(PLAN));
+      readable(a, version).write(out.u8(PLAN));
     } else if (answer instanceof PlanList a) {
-      out.u8(PLANS).list(a.plans(), PlanView::write);
+      out.u8(PLANS).list(a.plans(), (plan, to) -> readable(plan, version).write(to));
     } else if (answer instanceof WorkspaceView a) {
       a.write(out.u8(WORKSPACE));
     } else {
       return false;
     }
     return true;
+  }
+
+  private static PlanView readable(PlanView view, int version) {
+    return view.with(view.plan().limits().stream().map(it -> it.with(LimitCodec.readable(it.spec(), version))).toList());
   }
 
   @Override

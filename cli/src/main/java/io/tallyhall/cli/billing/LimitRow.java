@@ -56,8 +56,7 @@ public record LimitRow(
                   "every",
                   "sliding",
                   "soft",
-                  "alert_at",
-                  "rollover"))
+                  "alert_at", "rollover", "alert_below"))
           .toList();
 
   public static final List<String> FIELDS =
@@ -92,12 +91,8 @@ public record LimitRow(
     Rules.checkName("name", name);
     String meter = field.apply("meter").isEmpty() ? name : field.apply("meter");
     PeriodKind kind = parsePeriod(field.apply("period"));
-    return new LimitRow(
-        place,
-        field.apply("workspace"),
-        name,
-        WrittenAmount.parse("limit", field.apply("limit"), thousands),
-        spec(meter, kind, field.apply("time_zone"), unlessNone(field.apply("anchor")))
+    long limit = WrittenAmount.parse("limit", field.apply("limit"), thousands);
+LimitSpec spec = spec(meter, kind, field.apply("time_zone"), unlessNone(field.apply("anchor")))
             .withPer(per(field.apply("per")))
             .withEvery(
                 field.apply("every").isEmpty()
@@ -109,8 +104,10 @@ public record LimitRow(
                 field.apply("rollover").isEmpty()
                     ? 0
                     : WrittenAmount.parse("rollover", field.apply("rollover"), thousands))
-            .withAlertAt(percentages(unlessNone(field.apply("alert_at")))),
-        flag("replace", field.apply("replace")),
+            .withAlertAt(percentages(unlessNone(field.apply("alert_at"))));
+    String below = field.apply("alert_below");
+    return new LimitRow(place, field.apply("workspace"), name, limit,
+        below.isEmpty() ? spec : spec.withAlertBelow(WrittenAmount.parse("alert_below", below, thousands)), flag("replace", field.apply("replace")),
         Omitted.where(each -> field.apply(each.toString()).isEmpty()));
   }
 
@@ -138,6 +135,9 @@ public record LimitRow(
       } else {
         fields.putIfAbsent(each.toString(), each.off());
       }
+    }
+    if (spec.extras().alertBelow() != null) {
+      fields.put("alert_below", spec.extras().alertBelow());
     }
     if (replace) {
       fields.put("replace", true);

@@ -50,8 +50,7 @@ public final class LimitsCommand {
         "time_zone",
         "anchor",
         "rollover",
-        "alert_at",
-        "version");
+        "alert_at", "alert_below", "version");
   }
 
   private static JsonNode put(Api api, LimitRow row, @Nullable Long ifVersion) throws IOException {
@@ -110,6 +109,9 @@ public final class LimitsCommand {
         paramLabel = "PERCENTS",
         description = "Send alerts, with thresholds such as 80,100. With none, they end.")
     String alertAt = "";
+
+    @Option(names = "--alert-below", paramLabel = "AMOUNT", description = "Send an alert when less than this is unspent. 0 turns it off.")
+    String alertBelow = "";
 
     @Option(
         names = "--rollover",
@@ -171,7 +173,8 @@ public final class LimitsCommand {
       fields.putAll(Map.of("every", every, "sliding", Objects.toString(sliding, "")));
       fields.putAll(
           Map.of("soft", Objects.toString(soft, ""), "alert_at", alertAt, "rollover", rollover));
-      return put(api, LimitRow.parse("", fields, thousands), ifVersion);
+      fields.put("alert_below", alertBelow);
+ return put(api, LimitRow.parse("", fields, thousands), ifVersion);
     }
 
     @Override
@@ -217,7 +220,7 @@ public final class LimitsCommand {
       name = "import",
       description = {
         "Sets every limit in a CSV or JSON file, after checking the whole file.",
-        "Columns: workspace, name, limit, period, and optionally meter, time_zone, anchor, per, every, sliding, soft, alert_at, rollover and replace."
+        "Columns: workspace, name, limit, period, and optionally meter, time_zone, anchor, per, every, sliding, soft, alert_at, rollover, alert_below and replace."
       })
   static final class Import extends RemoteCommand {
     private static final int FAILURES_SHOWN = 20;

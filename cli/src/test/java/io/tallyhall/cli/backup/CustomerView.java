@@ -37,7 +37,7 @@ final class CustomerView {
     cluster.cluster.sendAlertsTo(
         (alert, taken) -> {
           alertsOf(alert.workspace())
-              .add(List.of(nameOf(alert.usage()), alert.type(), alert.id()).toString());
+              .add(List.of(nameOf(alert.usage()), alert.party(), alert.type(), alert.id()).toString());
           taken.accept(true);
         });
   }

@@ -52,7 +52,7 @@ final class RandomCustomer extends RandomWorkspace {
       List.of(
           plan("free", MINUTELY, 1_000, true),
           plan("saver", MINUTELY.withRollover(5_000), 1_000, false),
-          plan("detailed", MINUTELY.withAlertAt(50), 1_000, true),
+          plan("detailed", MINUTELY.withAlertAt(50).withAlertBelow(400), 1_000, true),
           plan("large", MINUTELY, 3_000, false),
           plan("metered", MINUTELY.withSoft(true), 500, true));
 
@@ -378,8 +378,8 @@ final class RandomCustomer extends RandomWorkspace {
             ? pick(PLANS).limits().getFirst().spec()
             : pick(
                 hourly.withSliding(true),
-                hourly.withPer(Per.SUBJECT),
-                LimitSpec.of(METER, PeriodKind.LIFETIME).withAlertAt(10));
+                hourly.withPer(Per.SUBJECT).withAlertAt(30, 60),
+                LimitSpec.of(METER, PeriodKind.LIFETIME).withAlertAt(10).withAlertBelow(700));
     Request.OnWorkspace change =
         random.nextInt(6) == 0
             ? new Request.DeleteLimit(workspace, name, null, 0)

@@ -65,6 +65,7 @@ final class FuzzedCalls {
   final long spanMs;
 
   private final Dice dice;
+ private boolean usesFormat8;
   private final LongSupplier clock;
   private final PeriodKind usualPeriod;
   private final int extremePercent;
@@ -313,10 +314,19 @@ final class FuzzedCalls {
               .withCalendar(dice.pick(ZONES), dice.chance(50) ? anchorMs() : null);
     }
     if (role.equals("users") || role.equals("members")) {
-      return spec.withPer(role.equals("users") ? Per.SUBJECT : Per.MEMBER);
+      spec = spec.withPer(role.equals("users") ? Per.SUBJECT : Per.MEMBER);
+      return usesFormat8 ? spec.withAlertAt(1, 100, 1_000) : spec;
     }
     spec = !spec.isEndless() && dice.chance(rolloverPercent) ? spec.withRollover(size()) : spec;
-    return dice.chance(20) ? spec.withAlertAt(1, 50, 100, 1_000) : spec;
+    if (!dice.chance(20)) {
+      return spec;
+    }
+    return (usesFormat8 ? spec.withAlertBelow(50) : spec).withAlertAt(1, 50, 100, 1_000);
+  }
+
+  /** From now on it may use what takes that cluster format. */
+  void enterFormat8() {
+    usesFormat8 = true;
   }
 
   private Request anchorAt(long epochMs) {

@@ -194,7 +194,8 @@ final class MergedSubjects {
     Limit limit = budgets.limitSet().limit(bill.budget().limit);
     if (PartyClaims.applies(limit.spec(), party)) {
       SubjectReplay replay = replayOf(rowOf(party, limit));
-      boolean mayHaveMissedIt =
+      replay.party = party;
+boolean mayHaveMissedIt =
           budgets.history().racing(bill.timeMs(), limit.spec().meter()).stream()
               .anyMatch(change -> change.limit() == limit.id());
       replay.bills.add(
@@ -227,7 +228,8 @@ final class MergedSubjects {
     Limit limit = budgets.limitSet().limit(bill.budget().limit);
     if (PartyClaims.applies(limit.spec(), party) && limit.spec().keepsWork()) {
       SubjectRow row = rowOf(party, limit);
-      Destination in = replayOf(row).destinationOf(bill.budget(), budgets.limitSet());
+      replayOf(row).party = party;
+Destination in = replayOf(row).destinationOf(bill.budget(), budgets.limitSet());
       var total = new Total(row.position(), in.limit().id(), in.period().endMs());
       loggedWork.merge(total, bill.amount(), MergedBudget::sum);
       if (!isBilled) {
@@ -263,6 +265,7 @@ final class MergedSubjects {
                           in.period(),
                           "the order of a subject's work and a change of its size"));
           rows.put(position, result.row());
+result.alerts().forEach(alert -> records.add(new RestoreItem.OfPartyAlert(alert)));
           result
               .fits()
               .forEach(
@@ -306,7 +309,7 @@ final class MergedSubjects {
   }
 
   private SubjectReplay replayOf(SubjectRow row) {
-    return replays.computeIfAbsent(row.position(), _ -> new SubjectReplay(budgets.history()));
+    return replays.computeIfAbsent(row.position(), _ -> new SubjectReplay(workspace, budgets.history()));
   }
 
   private RestoreItem itemOf(SubjectRow row, long timeMs) {

@@ -3,6 +3,10 @@ package io.tallyhall.restore;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.ledger.subjects.PartyThresholds;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Alert;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.bytes.ByteReader;
@@ -60,11 +64,12 @@ final class SubjectReplay {
   }
 
   /** The row in the end, and by source and period how much of each bill fitted. */
-  record Result(SubjectRow row, Map<Bill, Long> fits) {}
+ record Result(SubjectRow row, Map<Bill, Long> fits, List<Alert> alerts) {}
 
   private record Step(long timeMs, Action action) {}
 
-  private final LimitHistory history;
+  private final String workspace;
+private final LimitHistory history;
   private final List<Step> changes = new ArrayList<>();
   private final List<Step> refunds = new ArrayList<>();
   final List<Bill> bills = new ArrayList<>();
@@ -76,7 +81,11 @@ final class SubjectReplay {
 
   final List<Overriding> overrides = new ArrayList<>();
 
-  SubjectReplay(LimitHistory history) {
+  /** As its bills name it, since a member's row does not. */
+  Party party = Party.NONE;
+
+  SubjectReplay(String workspace, LimitHistory history) {
+    this.workspace = workspace;
     this.history = history;
   }
 
@@ -105,9 +114,7 @@ final class SubjectReplay {
 
   /** Each hold ends before the next change. */
   Result run(SubjectRow imaged) {
-    ByteWriter copy = new ByteWriter();
-    imaged.write(copy);
-    var result = new Result(SubjectRow.read(new ByteReader(copy.toArray())), new HashMap<>());
+    var result = new Result(imaged.copy(), new HashMap<>(), new ArrayList<>());
     NavigableSet<Long> changesMs =
         new TreeSet<>(history.timesOfChanges(Long.MIN_VALUE, Answer.NEVER));
     changes.forEach(change -> changesMs.add(change.timeMs));
@@ -195,6 +202,12 @@ final class SubjectReplay {
     result.fits.merge(bill, isSoft ? amount : Math.clamp(room, fitted, amount), Long::sum);
     result.row.count(in.limit(), in.period(), Use.RECORD, 0, amount, fitted, bill.timeMs);
     result.row.repayAsOf(in.limit(), in.period(), amount - fitted, endedAtMs);
+    if (in.limit().spec().alertsParties()) {
+      // The old cluster may have been lost before it could send them.
+      var period = new Period(bill.budget.period.startMs(), in.period().endMs());
+      LimitSet knowing = result.row.isReadableBy(limits) ? limits : history.latest();
+      result.alerts.addAll(new PartyThresholds(workspace, party, knowing, in.limit(), period).crossedBy(amount, result.row, endedAtMs));
+    }
   }
 
   /** A line's time may be a little before its limit's PUT. */

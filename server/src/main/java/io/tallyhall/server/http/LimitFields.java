@@ -27,7 +27,7 @@ final class LimitFields {
           "sliding",
           "soft",
           "rollover",
-          "alert_at");
+          "alert_at", "alert_below");
 
   private LimitFields() {}
 
@@ -54,7 +54,7 @@ final class LimitFields {
             ? TextForms.parseTime("anchor", body.text("anchor"))
             : null;
     String defaultZone = anchor == null ? "UTC" : LimitSpec.zoneOf(period, anchor);
-    return new LimitSpec(
+    LimitSpec spec = new LimitSpec(
             body.has("meter") ? body.text("meter") : name,
             period,
             body.has("time_zone") ? body.text("time_zone") : defaultZone,
@@ -65,5 +65,6 @@ final class LimitFields {
         .withSoft(body.flag("soft"))
         .withRollover(body.has("rollover") ? body.whole("rollover") : 0)
         .withAlertAt(body.has("alert_at") ? body.wholes("alert_at") : new long[0]);
+ return body.has("alert_below") ? spec.withAlertBelow(body.whole("alert_below")) : spec;
   }
 }

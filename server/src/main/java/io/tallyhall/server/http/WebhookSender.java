@@ -202,6 +202,10 @@ public final class WebhookSender {
       new AnswerJson(json).instant("timestamp", alert.raisedAtMs());
       json.writeObjectFieldStart("data");
       json.writeStringField("workspace", alert.workspace());
+      new AnswerJson(json).party(alert.party().subject(), alert.party().member());
+      if (alert.type() == Alert.Type.LOW_BALANCE) {
+        json.writeNumberField("balance", alert.balance());
+      }
       if (alert.percent() > 0) {
         json.writeNumberField("percent", alert.percent());
       }

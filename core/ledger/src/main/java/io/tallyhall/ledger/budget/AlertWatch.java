@@ -42,6 +42,7 @@ public record AlertWatch(
    * @param handedOn whether a limit that replaced this one tells the period's thresholds
    * @param listAtEnd {@code alert_at} as it stood when the period ended; null until then
    * @param denialRearmings how often a rise has followed a denial
+   * @param toldBalance stands for the last alert of a low balance; 0 while the next is armed
    */
   public record History(
       long takenOver,
@@ -49,12 +50,13 @@ public record AlertWatch(
       @Nullable List<Integer> listAtEnd,
       long denialRearmings,
       Denied denied,
-      @Nullable Uncounted uncounted) {
-    private static final History NONE = new History(0, false, null, 0, Denied.NONE, null);
+      @Nullable Uncounted uncounted, long toldBalance) {
+    private static final History NONE = new History(0, false, null, 0, Denied.NONE, null, 0);
 
     private static final int HANDED_ON = 1;
     private static final int DENIED_FOLLOWS = 2;
     private static final int UNCOUNTED_FOLLOWS = 4;
+ private static final int BALANCE_FOLLOWS = 8;
 
     private void write(ByteWriter out) {
       boolean hasDenied = !denied.equals(Denied.NONE);
@@ -62,7 +64,7 @@ public record AlertWatch(
           .u8(
               (handedOn ? HANDED_ON : 0)
                   | (hasDenied ? DENIED_FOLLOWS : 0)
-                  | (uncounted == null ? 0 : UNCOUNTED_FOLLOWS))
+                  | (uncounted == null ? 0 : UNCOUNTED_FOLLOWS) | (toldBalance == 0 ? 0 : BALANCE_FOLLOWS))
           .optional(listAtEnd, (list, to) -> to.list(list, (percent, it) -> it.varint(percent)))
           .varint(denialRearmings);
       if (hasDenied) {
@@ -72,12 +74,13 @@ public record AlertWatch(
         out.varint(uncounted.version)
             .varint(uncounted.cap)
             .list(uncounted.percentages, (percent, it) -> it.varint(percent));
-      }
-    }
+}
+if (toldBalance != 0) { out.fixed64(toldBalance); }
+}
 
     private static History read(ByteReader in) {
       long takenOver = in.varint();
-      int flags = in.upTo(HANDED_ON | DENIED_FOLLOWS | UNCOUNTED_FOLLOWS);
+      int flags = in.upTo(HANDED_ON | DENIED_FOLLOWS | UNCOUNTED_FOLLOWS | BALANCE_FOLLOWS);
       return new History(
           takenOver,
           (flags & HANDED_ON) != 0,
@@ -91,7 +94,7 @@ public record AlertWatch(
               : new Uncounted(
                   in.varint(),
                   in.varint(),
-                  in.list(from -> from.upTo(LimitExtras.HIGHEST_PERCENT))));
+                  in.list(from -> from.upTo(LimitExtras.HIGHEST_PERCENT))), (flags & BALANCE_FOLLOWS) == 0 ? 0 : in.fixed64());
     }
   }
 
@@ -118,7 +121,7 @@ public record AlertWatch(
 
   /** The percentages by which the period is judged. Without any, it raises no alerts. */
   public List<Integer> percentagesOf(Limit limit) {
-    return Objects.requireNonNullElse(history.listAtEnd, limit.spec().extras().alertAt());
+    return Objects.requireNonNullElse(history.listAtEnd, limit.spec().extras().watchedAt());
   }
 
   /** For a period that has ended, since that limit may get another list. */
@@ -134,7 +137,7 @@ public record AlertWatch(
             listAtEnd,
             history.denialRearmings,
             history.denied,
-            history.uncounted));
+            history.uncounted, history.toldBalance));
   }
 
   public AlertWatch handedOn() {
@@ -145,7 +148,7 @@ public record AlertWatch(
             history.listAtEnd,
             history.denialRearmings,
             history.denied,
-            history.uncounted));
+            history.uncounted, history.toldBalance));
   }
 
   /** Goes on from what was said of the same period under the limit that this one replaces. */
@@ -163,8 +166,7 @@ public record AlertWatch(
             false,
             null,
             Math.max(history.denialRearmings, old.history.denialRearmings),
-            new Denied(old.history.denied.toldStage, history.denied.seen),
-            null));
+            new Denied(old.history.denied.toldStage, history.denied.seen), null, old.history.toldBalance));
   }
 
   public AlertWatch with(Denied denied) {
@@ -175,7 +177,7 @@ public record AlertWatch(
             history.listAtEnd,
             history.denialRearmings,
             denied,
-            history.uncounted));
+            history.uncounted, history.toldBalance));
   }
 
   public AlertWatch with(@Nullable Uncounted raise) {
@@ -185,8 +187,11 @@ public record AlertWatch(
             history.handedOn,
             history.listAtEnd,
             history.denialRearmings,
-            history.denied,
-            raise));
+            history.denied, raise, history.toldBalance));
+  }
+
+  public AlertWatch withToldBalance(long told) {
+    return with(new History(history.takenOver, history.handedOn, history.listAtEnd, history.denialRearmings, history.denied, history.uncounted, told));
   }
 
   private AlertWatch with(History other) {
@@ -253,7 +258,7 @@ public record AlertWatch(
             history.listAtEnd,
             history.denialRearmings + apart,
             history.denied,
-            history.uncounted));
+            history.uncounted, history.toldBalance));
   }
 
   void write(ByteWriter out) {

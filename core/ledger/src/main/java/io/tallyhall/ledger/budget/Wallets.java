@@ -79,6 +79,23 @@ public record Wallets(Account account) {
     return weight;
   }
 
+  /** Without what ended grants keep for their holds. */
+  public long capForWork(Allotment pool) {
+    return pool.pool().cap() - pool.peekTally().keptForHolds;
+  }
+
+  /** The credit that the current period will get if other periods' holds bill nothing. */
+  public long pledgedToOtherPeriods(Limit limit) {
+    Wallet wallet = openFor(limit);
+    return wallet == null ? 0 : wallet.outlook().pledgedToOtherPeriods();
+  }
+
+  /** Its key, or empty if there has been none. */
+  public String latestGrant(Limit limit) {
+    WalletSchedule schedule = scheduleOf(limit);
+    return schedule == null ? "" : schedule.wallet.outlook().latestGrant();
+  }
+
   public boolean lackReceipts() {
     return account.schedules.stream().anyMatch(schedule -> !schedule.wallet.keepsReceipts());
   }

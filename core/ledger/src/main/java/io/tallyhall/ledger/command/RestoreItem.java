@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.command;
 
+import io.tallyhall.api.Alert;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.PurgedSpan;
@@ -81,6 +82,18 @@ public sealed interface RestoreItem {
     public static OfAccountPiece readFields(ByteReader in) {
       return new OfAccountPiece(
           Position.read(in), in.string(), in.upTo(Integer.MAX_VALUE - 1), in.bool(), in.bytes());
+    }
+  }
+
+  /** An unsent alert of a subject or member. From cluster format 8. */
+  record OfPartyAlert(Alert alert) implements RestoreItem {
+    public OfPartyAlert {
+      require(!alert.party().isNone());
+    }
+
+    @Override
+    public Position position() {
+      return alert.id();
     }
   }
 
@@ -242,9 +255,8 @@ public sealed interface RestoreItem {
     SUBJECT,
     PLAN,
     ALERTS,
-    ACCOUNT_PIECE,
-    PURGED_PERIODS
-  }
+    ACCOUNT_PIECE, PURGED_PERIODS, PARTY_ALERT
+}
 
   default void write(ByteWriter out) {
     switch (this) {
@@ -285,7 +297,8 @@ public sealed interface RestoreItem {
         item.position.write(out.u8(Kind.PURGED_PERIODS.ordinal()));
         item.span.write(out);
       }
-      case OfLostKeys item -> item.keys.write(out.u8(Kind.LOST_KEYS.ordinal()));
+      case OfPartyAlert item -> item.alert.write(out.u8(Kind.PARTY_ALERT.ordinal()));
+ case OfLostKeys item -> item.keys.write(out.u8(Kind.LOST_KEYS.ordinal()));
     }
   }
 
@@ -312,7 +325,8 @@ public sealed interface RestoreItem {
       case PLAN -> OfPlan.readFields(in);
       case ALERTS -> new OfAlerts(in.string(), Alerts.read(() -> in));
       case PURGED_PERIODS -> new OfPurgedPeriods(Position.read(in), PurgedSpan.read(in));
-      case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));
+      case PARTY_ALERT -> new OfPartyAlert(Alert.read(in));
+ case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));
     };
   }
 

@@ -24,7 +24,10 @@ public sealed interface SubjectCommand extends Command.OfSubjects {
   /** Brings a row up to date with its limits and the time, and drops it if nothing is left. */
   record Tidy(Position position) implements SubjectCommand {}
 
-  /** Sets or ends an override of the limit with that id, from the period that starts then. */
+  /** That alert of a party was taken, or is given up. From cluster format 8. */
+ record ForgetAlert(Position position) implements SubjectCommand {}
+
+ /** Sets or ends an override of the limit with that id, from the period that starts then. */
   record Resize(Position position, SetOverride request, int limit, long periodStartMs)
       implements SubjectCommand {}
 }

@@ -291,8 +291,9 @@ public record Limit(
     return liveUntilMs() < current.startMs() && !spec.isEndless();
   }
 
-  public boolean hasAlerts() {
-    return spec.extras().hasAlerts();
+  /** Of the whole workspace, which its home watches. */
+ public boolean hasAlerts() {
+ return spec.isPooled() && spec.extras().hasAlerts();
   }
 
   /** What a PUT would have to give to make it. */

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.rules;
 
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
@@ -71,7 +72,7 @@ public class AlertRules {
   /** Before that limit is put. A period is judged by the list that stood at its end. */
   static void keepListsOfEndedPeriods(Account home, Limit put, long nowMs) {
     Limit before = home.limitSet().find(put.name(), put.spec());
-    if (before != null && !before.spec().extras().alertAt().equals(put.spec().extras().alertAt())) {
+    if (before != null && !before.spec().extras().watchedAt().equals(put.spec().extras().watchedAt())) {
       replace(
           home,
           home.alerts().watches().stream()
@@ -112,10 +113,16 @@ public class AlertRules {
 
   /** A new one, if there is none. */
   static AlertWatch watchOf(Account home, Budget budget) {
+    return Objects.requireNonNullElseGet(home.alerts().watchOf(budget.limit(), home.peek(budget)), () -> newWatch(home, budget));
+  }
+
+  /** It knows of a low balance that is told already, since the watch which told it will go. */
+  private static AlertWatch newWatch(Account home, Budget budget) {
     Allotment pool = home.peek(budget);
-    return Objects.requireNonNullElse(
-        home.alerts().watchOf(budget.limit(), pool),
-        AlertWatch.of(budget, pool.period().endMs(), pool.pool().cap()));
+    Limit limit = home.limitSet().limit(budget.limit());
+    var balance = new LowBalance(home, limit, pool);
+    long mark = limit.spec().extras().lowBalance() == 0 ? 0 : LowBalance.markOf(balance.id());
+    return AlertWatch.of(budget, pool.period().endMs(), pool.pool().cap()).withToldBalance(mark != 0 && balance.isTold(mark) ? mark : 0);
   }
 
   private static void replace(Account home, List<AlertWatch> watches) {
@@ -129,7 +136,7 @@ public class AlertRules {
         && (watch.cap() != withTakenOver(watch, share.pool().cap())
             || (!account.isShared()
                 && (share.period().endMs() <= ledger.timeMs()
-                    || reached(
+|| (watch.history().toldBalance() == 0 && new LowBalance(account, account.limitSet().limit(limit), share).mayBeLow(share.work())) || reached(
                             account.limitSet().limit(limit),
                             watch,
                             AlertGauge.percent(ledger, account, watch, share.work()))
@@ -245,7 +252,7 @@ public class AlertRules {
         Period period = pool.period();
         Budget budget = new Budget(limit.id(), period.startMs());
         if (period.endMs() > nowMs && !watched.contains(budget)) {
-          watches.add(AlertWatch.of(budget, period.endMs(), pool.pool().cap()));
+          watches.add(newWatch(home, budget));
         }
       }
     }
@@ -267,11 +274,32 @@ public class AlertRules {
             ? before
             : tellThresholds(before, limit, row, percent, version);
     watch = tellDenial(watch, limit, row, percent, count.sum().denials());
+watch = tellBalance(watch, limit, row);
     if (!row.closed() || (row.remaining() > 0 && hasCreditToHandOn(limit, count.budget()))) {
       return watch;
     }
     raise(Alert.Type.FINAL, 0, 0, limit, row);
     return null;
+  }
+
+  private AlertWatch tellBalance(AlertWatch watch, Limit limit, LimitUsage row) {
+    Allotment pool = home.peek(watch.budget());
+    if (limit.spec().extras().lowBalance() == 0 || !limit.live() || !pool.period().contains(nowMs)) {
+      return watch;
+    }
+    var balance = new LowBalance(home, limit, pool);
+    long work = row.used() + row.overage();
+    boolean isLow = balance.mayBeLow(work) && balance.after(work) < limit.spec().extras().lowBalance();
+    if (!isLow && watch.history().toldBalance() == 0) {
+      return watch;
+    }
+    Position id = balance.id();
+    long mark = LowBalance.markOf(id);
+    boolean isTold = balance.isTold(mark);
+    if (isLow && !isTold) {
+      raised.add(new Alert(id, Alert.Type.LOW_BALANCE, nowMs, home.name(), 0, row, Party.NONE, balance.after(work)));
+    }
+    return watch.withToldBalance(isLow || isTold ? mark : 0);
   }
 
   /** See {@link UncountedRaises}. */

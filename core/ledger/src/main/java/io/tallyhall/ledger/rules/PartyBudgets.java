@@ -2,6 +2,7 @@ package io.tallyhall.ledger.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.ledger.subjects.PartyThresholds;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.Position;
@@ -189,6 +190,9 @@ public final class PartyBudgets {
         if (soft && Rulebook.of(ledger).isWork(needs.use())) {
           row(limit.spec().per()).repayAsOf(counted.limit(), counted.period(), asked, decidedAtMs);
         }
+        if (counted.limit().spec().alertsParties() && !needs.use().holds()) {
+          tellThresholds(counted, periodOf(needs, line), asked);
+        }
       }
     }
     if (ofSubject != null) {
@@ -197,6 +201,19 @@ public final class PartyBudgets {
     if (ofMember != null) {
       ledger.subjects().store(ofMember, limitSet, ledger);
     }
+  }
+
+  private void tellThresholds(Destination counted, Period met, long work) {
+    Limit limit = counted.limit();
+    long lastMs = counted.period().endMs() - 1;
+    // A successor's counter knows only the end of its period.
+    Period period =
+        account.hasPeriod(limit.id(), lastMs)
+            ? account.peek(limit.id(), lastMs).period()
+            : new Period(met.startMs(), counted.period().endMs());
+    new PartyThresholds(account.name(), party, account.limitSet(), limit, period)
+        .crossedBy(work, row(limit.spec().per()), ledger.timeMs())
+        .forEach(ledger.partyAlerts()::add);
   }
 
   private Period periodOf(Needs needs, int line) {

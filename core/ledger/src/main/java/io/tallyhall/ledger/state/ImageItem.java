@@ -13,9 +13,9 @@ public enum ImageItem {
   PLAN,
   LATE_ROW,
   PURGED_PERIODS,
-  HISTORY_WITH_PARTS;
+  HISTORY_WITH_PARTS, PARTY_ALERT;
 
-  public LedgerPart<?> partOf(LedgerState ledger) {
+ public LedgerPart<?> partOf(LedgerState ledger) {
     return switch (this) {
       case ACCOUNT -> ledger.accounts();
       case HOLD, WAITING_COMMIT -> ledger.holds();
@@ -24,7 +24,8 @@ public enum ImageItem {
       case PLAN -> ledger.plans();
       case HISTORY, HISTORY_WITH_PARTS -> ledger.histories();
       case SUBJECT -> ledger.subjects();
-      case PINNED_BINDING -> ledger.pinnedBindings();
+      case PARTY_ALERT -> ledger.partyAlerts();
+ case PINNED_BINDING -> ledger.pinnedBindings();
     };
   }
 }

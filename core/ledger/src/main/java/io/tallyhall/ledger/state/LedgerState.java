@@ -27,7 +27,8 @@ public final class LedgerState {
   private final Subjects subjects;
   private final PinnedBindings pinnedBindings;
   private final Histories histories;
-  private final Plans plans;
+  private final PartyAlerts partyAlerts;
+ private final Plans plans;
   private final LossMark lossMark;
   private final PurgedPeriods purgedPeriods;
 
@@ -61,7 +62,7 @@ public final class LedgerState {
         new Claims(),
         new Subjects(),
         new PinnedBindings(),
-        new Histories(),
+        new PartyAlerts(), new Histories(),
         new Plans(),
         new LossMark(),
         new PurgedPeriods());
@@ -76,8 +77,7 @@ public final class LedgerState {
       Claims claims,
       Subjects subjects,
       PinnedBindings pinnedBindings,
-      Histories histories,
-      Plans plans,
+      PartyAlerts partyAlerts, Histories histories, Plans plans,
       LossMark lossMark,
       PurgedPeriods purgedPeriods) {
     this.bounds = bounds;
@@ -88,7 +88,8 @@ public final class LedgerState {
     this.claims = claims;
     this.subjects = subjects;
     this.pinnedBindings = pinnedBindings;
-    this.histories = histories;
+    this.partyAlerts = partyAlerts;
+this.histories = histories;
     this.plans = plans;
     this.lossMark = lossMark;
     this.purgedPeriods = purgedPeriods;
@@ -128,7 +129,9 @@ public final class LedgerState {
     return pinnedBindings;
   }
 
-  public Plans plans() {
+  public PartyAlerts partyAlerts() { return partyAlerts; }
+
+ public Plans plans() {
     return plans;
   }
 
@@ -160,7 +163,7 @@ public final class LedgerState {
   /** In the order of an image. */
   public List<LedgerPart<?>> parts() {
     return List.of(
-        accounts, holds, claims, subjects, pinnedBindings, histories, plans, purgedPeriods);
+        accounts, holds, claims, subjects, pinnedBindings, histories, plans, purgedPeriods, partyAlerts);
   }
 
   public RecordSink records() {
@@ -179,7 +182,7 @@ public final class LedgerState {
     return accounts.heapBytes()
         + claims.heapBytes()
         + histories.heapBytes()
-        + plans.heapBytes()
+        + plans.heapBytes() + partyAlerts.heapBytes()
         + tableBytes();
   }
 
@@ -302,7 +305,7 @@ public final class LedgerState {
               claims.cut(this, child, next),
               subjects.cut(this, child, next),
               pinnedBindings.cut(this, child, next),
-              histories.cut(this, child, next),
+              partyAlerts.cut(this, child, next), histories.cut(this, child, next),
               plans.cut(this, child, next),
               lossMark.copy(),
               purgedPeriods.cut(this, child, next));

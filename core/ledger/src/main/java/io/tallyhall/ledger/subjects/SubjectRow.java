@@ -161,6 +161,18 @@ public final class SubjectRow {
             - counter.window.totalAt(nowMs);
   }
 
+  /** Without what was refunded within its period. */
+  long unrefundedWork(Limit limit, long periodEndMs) {
+    Counter counter = find(limit.id(), periodEndMs);
+    return counter == null ? 0 : counter.used + counter.overage - counter.refunded.room();
+  }
+
+  public SubjectRow copy() {
+    ByteWriter bytes = new ByteWriter();
+    write(bytes);
+    return read(new ByteReader(bytes.toArray()));
+  }
+
   public long held(Limit limit, long periodEndMs) {
     Counter counter = find(limit.id(), periodEndMs);
     return counter == null ? 0 : counter.held;

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.wallet;
 
+import java.util.Comparator;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.limits.CounterKey;
@@ -137,6 +138,23 @@ public final class Outlook {
   public boolean knowsCredit() {
     return state.sources.stream().anyMatch(Source::isCredit)
         || state.periods.stream().anyMatch(spending -> spending.rollover > 0);
+  }
+
+  /** Its key, or empty if it knows none. */
+  public String latestGrant() {
+    return state.sources.stream()
+        .filter(source -> !source.key.isEmpty() && source.kind != Source.Kind.ROLLOVER)
+        .max(Comparator.comparingLong(source -> source.serial))
+        .map(source -> source.key)
+        .orElse("");
+  }
+
+  /** Of the sources that the current period may spend. */
+  public long pledgedToOtherPeriods() {
+    PeriodSpending current = state.current();
+    return current == null
+        ? 0
+        : state.pledges(state.holdingSpans().filter(it -> !it.period.isCurrent())).only(current::maySpend).sum();
   }
 
   public long knownGrants() {

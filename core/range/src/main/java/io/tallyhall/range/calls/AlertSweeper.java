@@ -34,18 +34,13 @@ public final class AlertSweeper {
   private static final int LOOKS_A_TICK = 512;
 
   private static final int MOST_COMMANDS = 512;
-  private static final long SHORTEST_PAUSE_MS = 1_000;
-  private static final long LONGEST_PAUSE_MS = 10_000;
-
-  /** In {@link #resendAtMs}, while an alert is being sent or forgotten. */
-  private static final long UNDER_WAY = Answer.NEVER;
+  
 
   private final LeaderTerm term;
   private final Accounts accounts;
   private final AlertLine line;
-
-  /** By id, the alerts that this leader has sent. */
-  private final Map<Position, Long> resendAtMs = new HashMap<>();
+private final AlertSender sender;
+private final PartyAlertSweeper ofParties;
 
   /** The slots of the accounts whose look is being logged. */
   private final Set<Position> looking = new HashSet<>();
@@ -56,22 +51,29 @@ public final class AlertSweeper {
     this.term = term;
     accounts = term.ledger().accounts();
     line = term.node().alerts();
+    sender = new AlertSender(term);
+    ofParties = new PartyAlertSweeper(term, sender);
+  }
+
+  public long soonestDueMs() {
+    return term.ledger().partyAlerts().size() > 0 ? 0 : accounts.soonestAlertMs();
   }
 
   /** True if it should go on at the next quick tick. */
   public boolean sweep() {
-    if (accounts.soonestAlertMs() > term.time().nowMs()
+    if (soonestDueMs() > term.time().nowMs()
         || !term.time().isKnown()
         || term.pipeline().isCongested()) {
       return false;
     }
     looksLeft = LOOKS_A_TICK;
     accounts.scanAlertsDue(term.time().nowMs(), this::visit);
-    return line.giveTurns() || looksLeft <= 0;
+    boolean hasMore = ofParties.sweep();
+return line.giveTurns() || looksLeft <= 0 || hasMore;
   }
 
   public void afterSplit() {
-    resendAtMs.keySet().removeIf(id -> !term.pipeline().owns(id.firstOfWorkspace()));
+    sender.afterSplit();
   }
 
   private boolean visit(Account account) {
@@ -115,66 +117,22 @@ public final class AlertSweeper {
   }
 
   private void send(Account account) {
-    long nowMs = term.time().nowMs();
     List<Alert> unsent = account.alerts().unsent();
     boolean lacksMemory =
         unsent.size() > MOST_UNSENT_WITHOUT_MEMORY && !term.node().memory().hasRoomForAlerts(term);
-    List<Position> dropped = new ArrayList<>();
+    List<Alert> dropped = new ArrayList<>();
     for (int i = 0; i < unsent.size(); i++) {
       Alert alert = unsent.get(i);
-      Long resendMs = resendAtMs.get(alert.id());
-      if (resendMs != null && resendMs > nowMs) {
+      if (!sender.isDue(alert.id())) {
         continue;
       }
-      boolean isRepeat = resendMs != null;
-      int most = isRepeat && lacksMemory ? MOST_UNSENT_WITHOUT_MEMORY : MOST_UNSENT;
-      if (unsent.size() - i > most || (isRepeat && alert.raisedAtMs() + Alert.LIFE_MS < nowMs)) {
-        dropped.add(alert.id());
-      } else if (isRepeat) {
-        line.awaitTurn(alert, () -> repeat(alert));
-      } else if (line.hasRoom()) {
-        deliver(alert);
+      int most = sender.isRepeat(alert.id()) && lacksMemory ? MOST_UNSENT_WITHOUT_MEMORY : MOST_UNSENT;
+      if (unsent.size() - i > most || sender.isTooOld(alert)) {
+        dropped.add(alert);
+      } else {
+        sender.offer(alert);
       }
     }
-    if (!dropped.isEmpty()) {
-      line.noteDropped(dropped.size());
-      forget(account.name(), dropped);
-    }
-  }
-
-  /** While it waited, it may have been dropped, or have passed to another leader. */
-  private void repeat(Alert alert) {
-    if (resendAtMs.getOrDefault(alert.id(), UNDER_WAY) != UNDER_WAY
-        && term.pipeline().owns(Position.home(alert.workspace()))) {
-      deliver(alert);
-    }
-  }
-
-  private void deliver(Alert alert) {
-    resendAtMs.put(alert.id(), UNDER_WAY);
-    line.send(alert, taken -> term.node().soon(() -> sent(alert, taken)));
-  }
-
-  private void sent(Alert alert, boolean taken) {
-    if (taken) {
-      forget(alert.workspace(), List.of(alert.id()));
-    } else {
-      long nowMs = term.time().nowMs();
-      resendAtMs.replace(
-          alert.id(),
-          nowMs
-              + Math.clamp((nowMs - alert.raisedAtMs()) / 2, SHORTEST_PAUSE_MS, LONGEST_PAUSE_MS));
-    }
-  }
-
-  private void forget(String workspace, List<Position> ids) {
-    Position home = Position.home(workspace);
-    if (term.pipeline().owns(home)) {
-      ids.forEach(id -> resendAtMs.put(id, UNDER_WAY));
-      term.pipeline()
-          .submit(
-              new AlertCommand.Forget(home, workspace, ids), _ -> ids.forEach(resendAtMs::remove));
-      term.pipeline().keepTicking();
-    }
+    sender.drop(dropped);
   }
 }

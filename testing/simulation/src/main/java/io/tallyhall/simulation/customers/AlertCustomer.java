@@ -1,5 +1,11 @@
 package io.tallyhall.simulation.customers;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.tallyhall.api.ReadSubject;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.PaidBy;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
@@ -26,6 +32,9 @@ final class AlertCustomer {
   private static final String HARD = "hard";
   private static final String SOFT = "soft";
   private static final List<Integer> ALERT_AT = List.of(50, 90, 100, 150);
+  private static final List<Party> USERS = List.of(Party.of("ann"), Party.of("bob"));
+  private static final long USERS_SIZE = 300;
+  private static final long LOW_BALANCE = 150;
   private static final List<Integer> STAGES = List.of(50, 90, 99);
   private static final long SOFT_SIZE = 200;
   private static final long NEVER_FITS = 100_000;
@@ -43,7 +52,8 @@ final class AlertCustomer {
   private final List<Denial> denials = new ArrayList<>();
   private final List<LimitUsage> rows = new ArrayList<>();
   private final List<LimitUsage> laterRows = new ArrayList<>();
-  private final List<String> refundable = new ArrayList<>();
+  private final Map<Party, LimitUsage> usersRows = new LinkedHashMap<>();
+ private final List<String> refundable = new ArrayList<>();
   private long anchorMs;
   private long lastRiseEnd;
   private long lastWorkEnd;
@@ -65,8 +75,9 @@ final class AlertCustomer {
     LimitSpec spec =
         new LimitSpec(METER, PeriodKind.MINUTE, "UTC", anchorMs)
             .withAlertAt(ALERT_AT.stream().mapToLong(Long::valueOf).toArray());
-    put(HARD, spec, random.between(300, 1_500));
+    put(HARD, spec.withAlertBelow(LOW_BALANCE), random.between(300, 1_500));
     put(SOFT, spec.withSoft(true), SOFT_SIZE);
+    put("each", LimitSpec.of(METER, PeriodKind.LIFETIME).withPer(Per.SUBJECT).withSoft(true).with(spec.extras()), USERS_SIZE);
   }
 
   void grant() {
@@ -88,9 +99,7 @@ final class AlertCustomer {
     boolean holds = random.chance(0.3);
     long start = world.stamp();
     callers.askUndated(
-        holds
-            ? Request.Decide.reserve(name, key, amounts, TTL_MS)
-            : Request.Decide.charge(name, key, amounts),
+        (holds ? Request.Decide.reserve(name, key, amounts, TTL_MS) : Request.Decide.charge(name, key, amounts)).by(USERS.get(keys % USERS.size())),
         answer -> {
           if (answer instanceof Answer.Denied denied) {
             require(denied.limit().equals(HARD), denied + " names the soft limit");
@@ -129,6 +138,9 @@ final class AlertCustomer {
 
   /** Once every call has its answer. */
   void read() {
+    for (Party user : USERS) {
+      callers.ask(new ReadSubject(name, user, null), answer -> ((Answer.Usage) answer).limits().forEach(row -> usersRows.put(user, row)));
+    }
     for (long atMs = anchorMs - 1;
         atMs <= Math.min(anchorMs, world.epochMillis() - 1_000);
         atMs++) {
@@ -148,15 +160,43 @@ final class AlertCustomer {
   }
 
   List<LimitUsage> lackingAlerts() {
-    return Stream.concat(rows.stream(), laterRows.stream())
-        .filter(row -> !alerts.isComplete(name, row, thresholdsToJudge(row)) || !hasItsDenials(row))
+    return Stream.concat(
+            Stream.concat(rows.stream(), laterRows.stream())
+                .filter(row -> !alerts.isComplete(name, row, thresholdsToJudge(row)) || !hasItsDenials(row) || lacksItsLowBalance(row)),
+            usersRows.entrySet().stream().filter(it -> lacksAThreshold(it.getKey(), it.getValue())).map(Map.Entry::getValue))
         .toList();
+  }
+
+  /** A split workspace's period may end before a census has seen its balance. */
+  private boolean lacksItsLowBalance(LimitUsage row) {
+    return !row.soft()
+        && row.periodEndMs() > world.epochMillis()
+        && row.limit() - row.used() - row.overage() < LOW_BALANCE
+        && alerts.of(name, row, Alert.Type.LOW_BALANCE, 0).isEmpty();
+  }
+
+  private boolean lacksAThreshold(Party user, LimitUsage row) {
+    return ALERT_AT.stream().anyMatch(percent -> reaches(row, percent) && alertsOf(user, row, percent) == 0);
+  }
+
+  private long alertsOf(Party user, LimitUsage row, int percent) {
+    return alerts.of(name, row, Alert.Type.THRESHOLD, percent).stream().filter(it -> it.party().equals(user)).count();
   }
 
   /** Once it has every alert. */
   void check() {
+    usersRows.forEach(
+        (user, row) -> require(ALERT_AT.stream().allMatch(percent -> alertsOf(user, row, percent) <= 1 + rises), user + " has too many alerts"));
     long creditSpent = 0;
     for (LimitUsage row : rows) {
+      List<Alert> lows = alerts.of(name, row, Alert.Type.LOW_BALANCE, 0);
+      require(
+          lows.size() <= 1 + rises && lows.stream().allMatch(it -> it.balance() < LOW_BALANCE),
+          row + " has wrong alerts of its balance: " + lows);
+      PaidBy paid = row.paidBy();
+      require(
+          paid == null || (row.soft() ? paid.grants() == 0 && paid.size() <= SOFT_SIZE && paid.credit() + paid.creditLeft() <= credit : paid.credit() == 0),
+          row + " names the wrong payers");
       List<Alert> ofDenials = alerts.of(name, row, Alert.Type.FIRST_DENIAL, 0);
       require(
           ofDenials.size() <= Math.min(denialsIn(row).size(), (1 + rises) * (1 + STAGES.size())),

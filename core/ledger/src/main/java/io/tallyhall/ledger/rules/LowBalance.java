@@ -1,0 +1,64 @@
+package io.tallyhall.ledger.rules;
+
+import io.tallyhall.api.Alert;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.AlertWatch;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.limits.Limit;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The alert of {@code alert_below} in one period. It comes once for each <i>funding</i>: the latest
+ * grant, the size, and the period if that has a size. Its id follows from the funding alone, so no
+ * order of work, holds or censuses can give one top-up two ids.
+ */
+record LowBalance(Account home, Limit limit, Allotment pool) {
+  /** Whether that much work may take the balance below the amount. It is quick, for every call. */
+  boolean mayBeLow(long work) {
+    return home.wallets().capForWork(pool) - work < limit.spec().extras().lowBalance()
+        && limit.spec().extras().lowBalance() > 0;
+  }
+
+  /** What is unspent. Holds do not count, also those of earlier periods. */
+  long after(long work) {
+    return Math.max(0, home.wallets().capForWork(pool) + home.wallets().pledgedToOtherPeriods(limit) - work);
+  }
+
+  Position id() {
+    long size = pool.pool().size();
+    String grant = home.wallets().latestGrant(limit);
+    // A workspace that comes back after a purge must not repeat the ids of its first life.
+    long day =
+        grant.isEmpty()
+            ? TimeUnit.MILLISECONDS.toDays(home.limitSet().akinTo(limit).getFirst().createdAtMs())
+            : 0;
+    List<Object> funding =
+        List.of(
+            Alert.Type.LOW_BALANCE,
+            limit.name(),
+            limit.spec().meter(),
+            limit.spec().extras().lowBalance(),
+            size,
+            size > 0 ? pool.period().endMs() : 0,
+            day,
+            grant);
+    return Position.of(home.name(), funding.toString());
+  }
+
+  /** How a watch remembers that id. It is never 0. */
+  static long markOf(Position id) {
+    return id.keyLow() | 1;
+  }
+
+  /** A new watch has yet to learn of what an earlier period or a replaced limit has told. */
+  boolean isTold(long mark) {
+    for (AlertWatch watch : home.alerts().watches()) {
+      if (watch.history().toldBalance() == mark) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
