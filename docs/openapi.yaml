@@ -1886,6 +1886,10 @@ components:
         replayed: { type: boolean }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
+    Returned:
+      type: object
+      additionalProperties: { $ref: "#/components/schemas/Amount" }
+      description: By the name of each of the workspace's own limits, the refunded work whose period still ran, and which so gave room back.
     Refunded:
       type: object
       additionalProperties: false
@@ -1896,10 +1900,7 @@ components:
         key: { $ref: "#/components/schemas/Echo" }
         amounts: { $ref: "#/components/schemas/Amounts" }
         decided_at: { $ref: "#/components/schemas/Instant", description: "The refund's own time, whose periods count it." }
-        returned:
-          type: object
-          additionalProperties: { $ref: "#/components/schemas/Amount" }
-          description: By the name of each of the workspace's own limits, the work whose period still ran, and which so gave room back.
+        returned: { $ref: "#/components/schemas/Returned" }
         replayed: { type: boolean }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
@@ -1973,6 +1974,7 @@ components:
         shortfall: { $ref: "#/components/schemas/Amounts" }
         billed: { $ref: "#/components/schemas/Amounts", description: "All the key's work that is billed so far, shortfall included." }
         refunded: { $ref: "#/components/schemas/Amounts", description: Present once the key has had its refund. }
+        returned: { $ref: "#/components/schemas/Returned" }
         refunded_at: { $ref: "#/components/schemas/Instant" }
         limit: { $ref: "#/components/schemas/Name" }
         usage: { $ref: "#/components/schemas/UsageList" }

@@ -128,6 +128,26 @@ test("says when the plot was read", async () => {
   assert.match(await shown(), /Read at \d\d:\d\d:\d\d UTC, and again every 10 s, so it may lag/);
 });
 
+test("shows what paid for an ended period", async () => {
+  const anchor = new Date(Date.now() + 8_000).toISOString();
+  const limit = "workspaces/prepaid/limits/images";
+  await api("PUT", limit, { limit: 10, period: "day", anchor, alert_below: 5 });
+  await api("POST", `${limit}/grants`, { key: "paid", amount: 100, expires_at: "never" });
+  const charged = await api("POST", "charge", {
+    workspace: "prepaid",
+    key: "k",
+    amounts: { images: 40 },
+  });
+  const read = `workspaces/prepaid/usage?at=${charged.decided_at}`;
+  assert.ok(Date.parse(charged.decided_at) < Date.parse(anchor), "the charge came in time");
+  while (!(await api("GET", read)).usage[0].final) await page.waitForTimeout(200);
+
+  await open("workspace?workspace=prepaid");
+  await see("alerts below 5 left");
+  await see("Credit left");
+  assert.match(await shown(), /40\s+0\s+0\s+0\s+10\s+0\s+30\s+0\s+70\s+yes/);
+});
+
 test("shows what a deleted workspace used, and calls it deleted in every view", async () => {
   await api("PUT", "workspaces/gone/limits/tokens", { limit: 1_000, period: "year" });
   const endsAt = Date.now() + 15_000;

@@ -219,6 +219,7 @@ export interface Found {
   committed?: Amounts;
   billed?: Amounts;
   refunded?: Amounts;
+  returned?: Record<string, number>;
   refunded_at?: string;
   shortfall?: Amounts;
   /** The limit that denied it, or in a lookup one that its work passed. */

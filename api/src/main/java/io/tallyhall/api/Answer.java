@@ -282,12 +282,15 @@ public sealed interface Answer {
   /**
    * @param decidedAtMs the refund's own, which names the periods that count it
    * @param returned for each of the workspace's own limits that counted the work, how much of it
-   *     was of the period that still ran, and so gave room back. It is null in a look-up, and for a
-   *     refund from before release 0.8.0.
+   *     was of the period that still ran, and so gave room back. It is null for a refund from before release 0.8.0.
    */
   record Refunded(Amounts amounts, long decidedAtMs, boolean replayed, @Nullable Map<String, Long> returned) implements Answer {
     public Refunded(Amounts amounts, long decidedAtMs, boolean replayed) {
       this(amounts, decidedAtMs, replayed, null);
+    }
+
+    public Refunded returning(Map<String, Long> room) {
+      return new Refunded(amounts, decidedAtMs, replayed, room);
     }
 
 

@@ -52,7 +52,8 @@ final class DecisionCodec implements FeatureCodec {
   /** Comes, with the totals, before the whole of a look-up's answer. */
   private static final int WITH_REPORTED = 189;
 
- private static final int REFUNDED_WITH_ROOM = 201;
+ /** Comes, with the room, before the whole of an answer that has a refund. */
+ private static final int WITH_RETURNED = 201;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
@@ -146,17 +147,15 @@ final class DecisionCodec implements FeatureCodec {
       out.optional(a.grown(), (grown, to) -> to.bool(grown));
       out.optional(a.decidedAtMs(), Fields::writeNumber);
     } else if (answer instanceof Answer.Refunded a) {
-      Map<String, Long> returned = version > Hello.OLDEST_VERSION ? a.returned() : null;
-      writeRefunded(a, out.u8(returned == null ? REFUNDED : REFUNDED_WITH_ROOM));
-      if (returned != null) {
-        out.list(returned.entrySet(), (it, to) -> to.string(it.getKey()).varint(it.getValue()));
-      }
+      writeReturned(a, version, out);
+ writeRefunded(a, out.u8(REFUNDED));
     } else if (answer instanceof Answer.Extended a) {
       out.u8(EXTENDED).varint(a.expiresAtMs());
     } else if (answer instanceof Answer.Conflict a) {
       out.u8(CONFLICT).string(a.message());
       out.optional(a.hold(), (state, to) -> to.u8(state.ordinal()));
     } else if (answer instanceof Answer.Found a) {
+ writeReturned(a.refund(), version, out);
       if (!a.reported().isEmpty() && version > Hello.OLDEST_VERSION) {
         a.reported().write(out.u8(WITH_REPORTED));
       }
@@ -200,7 +199,7 @@ final class DecisionCodec implements FeatureCodec {
               in.optional(ByteReader::bool),
               in.optional(ByteReader::varint));
       case REFUNDED -> readRefunded(in);
-      case REFUNDED_WITH_ROOM -> new Answer.Refunded(Amounts.read(in), in.varint(), in.bool(), readReturned(in));
+      case WITH_RETURNED -> readWithReturned(in);
       case EXTENDED -> new Answer.Extended(in.varint());
       case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);
       case FOUND, FOUND_WITH_MORE -> readFound(tag, in);
@@ -223,12 +222,26 @@ final class DecisionCodec implements FeatureCodec {
     return new Answer.Refunded(Amounts.read(in), in.varint(), in.bool());
   }
 
-  private static Map<String, Long> readReturned(ByteReader in) {
+  private static void writeReturned(Answer.@Nullable Refunded refund, int version, ByteWriter out) {
+    Map<String, Long> returned = refund == null ? null : refund.returned();
+    if (returned != null && version > Hello.OLDEST_VERSION) {
+      out.u8(WITH_RETURNED).list(returned.entrySet(), (it, to) -> to.string(it.getKey()).varint(it.getValue()));
+    }
+  }
+
+  private Answer readWithReturned(ByteReader in) {
     Map<String, Long> returned = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
       returned.put(in.string(), in.varint());
     }
-    return returned;
+    int tag = in.u8();
+    Answer answer = tag == WITH_RETURNED ? null : readAnswer(tag, in);
+    if (answer instanceof Answer.Refunded refund) {
+      return refund.returning(returned);
+    } else if (answer instanceof Answer.Found found && found.refund() != null) {
+      return found.with(found.refund().returning(returned));
+    }
+    throw new MalformedException("only a refund returns room");
   }
 
   private static Answer.Denied readDenied(int tag, ByteReader in) {

@@ -94,6 +94,7 @@ final class AnswerJson {
         if (found.refund() != null) {
           amounts("refunded", found.refund().amounts());
           instant("refunded_at", found.refund().decidedAtMs());
+ returned(found.refund());
         }
         party(found.party().subject(), found.party().member());
         if (found.limit() != null) {
@@ -112,13 +113,7 @@ final class AnswerJson {
       }
       case Answer.Refunded refunded -> {
         amounts("amounts", refunded.amounts());
-        if (refunded.returned() != null) {
-          json.writeObjectFieldStart("returned");
-          for (Map.Entry<String, Long> room : refunded.returned().entrySet()) {
-            json.writeNumberField(room.getKey(), room.getValue());
-          }
-          json.writeEndObject();
-        }
+        returned(refunded);
         instant("decided_at", refunded.decidedAtMs());
         replayed(refunded.replayed());
       }
@@ -295,6 +290,16 @@ final class AnswerJson {
     if (hold != null) {
       json.writeStringField("hold", TextForms.HOLDS.of(hold.state()));
       instant("expires_at", hold.expiresAtMs());
+    }
+  }
+
+  private void returned(Answer.Refunded refund) throws IOException {
+    if (refund.returned() != null) {
+      json.writeObjectFieldStart("returned");
+      for (Map.Entry<String, Long> room : refund.returned().entrySet()) {
+        json.writeNumberField(room.getKey(), room.getValue());
+      }
+      json.writeEndObject();
     }
   }
 

@@ -249,9 +249,8 @@ final class RefundAttempt extends KeyAttempt {
 
   private void answer(KeyRecord.Refund made, boolean replayed) {
     Account account = requireNonNull(account());
-    Amounts amounts = account.limitSet().amountsOf(made.cost());
-    ReturnedRoom room = made.returned();
-    Answer refunded = new Answer.Refunded(amounts, made.decidedAtMs(), replayed, room == null ? null : room.byName(account.limitSet()));
+    Answer.Refunded refunded = Replies.refunded(made, account.limitSet(), replayed);
+ Amounts amounts = refunded.amounts();
     if (request.amounts().isEmpty()
         ? !made.whole()
         : !request.amounts().withoutZeros().equals(amounts)) {

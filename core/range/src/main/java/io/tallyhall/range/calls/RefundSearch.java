@@ -32,8 +32,7 @@ final class RefundSearch extends KeyAttempt {
           (KeyRecord.Refund) KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
       answer =
           answer.with(
-              new Answer.Refunded(
-                  limitSet().amountsOf(refund.cost()), refund.decidedAtMs(), false));
+              Replies.refunded(refund, limitSet(), false));
       propose(null);
     }
   }

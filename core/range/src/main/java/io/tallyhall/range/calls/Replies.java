@@ -82,6 +82,11 @@ final class Replies {
     };
   }
 
+  static Answer.Refunded refunded(KeyRecord.Refund made, LimitSet limitSet, boolean replayed) {
+    var answer = new Answer.Refunded(limitSet.amountsOf(made.cost()), made.decidedAtMs(), replayed);
+    return made.returned() == null ? answer : answer.returning(made.returned().byName(limitSet));
+  }
+
   static Answer nothingToRefund(KeyState state) {
     Answer.HoldView hold = holdOf(state);
     return new Answer.Conflict(
