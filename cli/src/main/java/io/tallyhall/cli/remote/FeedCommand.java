@@ -14,17 +14,20 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "feed",
-    description = "Follows the line items into .jsonl files, each row exactly once.")
+    description = "Follows the line items into .jsonl files or PostgreSQL, each row exactly once.")
 public final class FeedCommand extends RemoteCommand {
   private static final long POLL_MS = 500;
-  private static final long FILE_BYTES = 64 << 20;
+  
 
   @Option(
       names = "--to",
-      required = true,
+      
       paramLabel = "DIR",
       description = "Gets the files and the cursor. A later run goes on from there.")
-  Path folder = Path.of("");
+  @Nullable Path folder;
+
+  @Option(names = "--into", paramLabel = "URL", description = "Or a database, such as postgresql://me@localhost/books, which gets the schema tallyhall.")
+  @Nullable String database;
 
   @Option(names = "--workspace", paramLabel = "NAME", description = "Only this workspace's rows.")
   @Nullable String workspace;
@@ -41,23 +44,46 @@ public final class FeedCommand extends RemoteCommand {
   @Option(names = "--once", description = "Stop once it has caught up.")
   boolean once;
 
+ /** Until then a failure is more likely a mistake than an outage. */
+ private boolean isRunning;
+
   @Override
   JsonNode ask(Api api) throws IOException {
     FeedSelection selection = FeedSelection.parse(workspace, part);
     if (everySeconds < 1 || everySeconds > 3_600) {
       throw new IllegalArgumentException("--every must be from 1 to 3600 seconds");
     }
+    if (database != null && folder == null) {
+      return followInto(api, DatabaseUrl.parse(database), selection);
+    } else if (database != null || folder == null) {
+      throw new IllegalArgumentException("give either --to DIR or --into URL");
+    }
     try (FeedFolder files = new FeedFolder(folder, selection)) {
       return follow(api, files);
     }
   }
 
-  private JsonNode follow(Api api, FeedFolder files) throws IOException {
+  /** A follower outlasts an outage of the database too. */
+  private JsonNode followInto(Api api, DatabaseUrl url, FeedSelection selection) throws IOException {
+    while (true) {
+      try (FeedDatabase tables = new FeedDatabase(url, selection)) {
+        return follow(api, tables);
+      } catch (FeedDatabase.Interrupted e) {
+        if (once || !isRunning) {
+          throw e;
+        }
+        pauseAfter(e);
+      }
+    }
+  }
+
+  private JsonNode follow(Api api, FeedSink sink) throws IOException {
     long rows = 0;
     long dueNanos = System.nanoTime();
     Instant beganHere = Instant.now();
     Instant began = null;
-    for (JsonNode page = read(api, files.cursor()); ; ) {
+    for (JsonNode page = readPatiently(api, sink.cursor()); ; ) {
+ isRunning = true;
       String cursor = page.path("next_cursor").asText();
       String through = page.path("complete_through").asText();
       boolean hasMore = page.path("has_more").asBoolean();
@@ -66,10 +92,10 @@ public final class FeedCommand extends RemoteCommand {
       }
       // A node of 0.6.0 does not tell the cluster's time.
       boolean ends = once && Instant.parse(through).isAfter(began == null ? beganHere : began);
-      files.append(page.path("rows"));
+      sink.append(page.path("rows"));
       rows += page.path("rows").size();
-      if (ends || System.nanoTime() - dueNanos >= 0 || files.draftBytes() >= FILE_BYTES) {
-        files.commit(cursor, through);
+      if (ends || System.nanoTime() - dueNanos >= 0 || sink.isFull()) {
+        sink.commit(cursor, through);
         dueNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(everySeconds);
       }
       if (ends) {
@@ -77,23 +103,27 @@ public final class FeedCommand extends RemoteCommand {
       } else if (!hasMore) {
         Api.pause(POLL_MS);
       }
-      page = once ? read(api, cursor) : readPatiently(api, cursor);
+      page = readPatiently(api, cursor);
     }
   }
 
   /** A follower outlasts an outage of the cluster. */
-  private JsonNode readPatiently(Api api, String cursor) throws IOException {
+  private JsonNode readPatiently(Api api, @Nullable String cursor) throws IOException {
     while (true) {
       try {
         return read(api, cursor);
       } catch (IOException e) {
-        if (e instanceof Api.Refusal refusal && !refusal.answer.has("retry_after_ms")) {
+        if (once || !isRunning || (e instanceof Api.Refusal refusal && !refusal.answer.has("retry_after_ms"))) {
           throw e;
         }
-        Api.pause(POLL_MS);
-        err().println("Trying again: " + e.getMessage());
+        pauseAfter(e);
       }
     }
+  }
+
+  private void pauseAfter(IOException failure) throws IOException {
+    Api.pause(POLL_MS);
+    err().println("Trying again: " + failure.getMessage());
   }
 
   private JsonNode read(Api api, @Nullable String cursor) throws IOException {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * cursor's file, and only then renamed. So a crash either drops both rows and cursor, or keeps
  * both.
  */
-final class FeedFolder implements Closeable {
+final class FeedFolder implements FeedSink {
+ private static final long FILE_BYTES = 64 << 20;
   private static final String STATE = "cursor.json";
 
   private final Path folder;
@@ -50,16 +51,16 @@ final class FeedFolder implements Closeable {
     }
   }
 
-  /** Of the last run's last commit; null in a new folder. */
-  @Nullable String cursor() {
+  @Override
+ public @Nullable String cursor() {
     return cursor;
   }
 
-  long draftBytes() throws IOException {
-    return draft == null ? 0 : draft.size();
-  }
+  @Override
+ public boolean isFull() throws IOException { return draft != null && draft.size() >= FILE_BYTES; }
 
-  void append(JsonNode rows) throws IOException {
+  @Override
+ public void append(JsonNode rows) throws IOException {
     if (rows.isEmpty()) {
       return;
     } else if (draft == null) {
@@ -75,8 +76,8 @@ final class FeedFolder implements Closeable {
     out.flush();
   }
 
-  /** {@code next} must follow the last row that was appended. */
-  void commit(String next, String completeThrough) throws IOException {
+  @Override
+ public void commit(String next, String completeThrough) throws IOException {
     if (draft != null) {
       draft.force(true);
       draft.close();
