@@ -129,7 +129,7 @@ test("says when the plot was read", async () => {
 });
 
 test("shows what paid for an ended period", async () => {
-  const anchor = new Date(Date.now() + 8_000).toISOString();
+  const anchor = new Date(Date.now() + 15_000).toISOString();
   const limit = "workspaces/prepaid/limits/images";
   await api("PUT", limit, { limit: 10, period: "day", anchor, alert_below: 5 });
   await api("POST", `${limit}/grants`, { key: "paid", amount: 100, expires_at: "never" });
