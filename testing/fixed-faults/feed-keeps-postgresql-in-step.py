@@ -71,7 +71,10 @@ def work(round_number: int) -> None:
         }
         for i in range(1000)
     ]
-    while any(it["status"] != "allowed" for it in settle("POST", "/v1/batch", {"requests": calls})["answers"]):
+    while any(
+        it["status"] != "allowed"
+        for it in settle("POST", "/v1/batch", {"requests": calls})["answers"]
+    ):
         time.sleep(0.2)
     for i in range(1000):
         billed[SUBJECTS[i % len(SUBJECTS)]] += i + 1

@@ -14,7 +14,14 @@ import io.tallyhall.api.bytes.MalformedException;
  * @param balance 0 unless it is about a low balance
  */
 public record Alert(
-    Position id, Type type, long raisedAtMs, String workspace, int percent, LimitUsage usage, Party party, long balance) {
+    Position id,
+    Type type,
+    long raisedAtMs,
+    String workspace,
+    int percent,
+    LimitUsage usage,
+    Party party,
+    long balance) {
   /** For how long it is resent. */
   public static final long LIFE_MS = 24 * 3_600_000;
 
@@ -30,7 +37,8 @@ public record Alert(
     LOW_BALANCE
   }
 
-  public Alert(Position id, Type type, long raisedAtMs, String workspace, int percent, LimitUsage usage) {
+  public Alert(
+      Position id, Type type, long raisedAtMs, String workspace, int percent, LimitUsage usage) {
     this(id, type, raisedAtMs, workspace, percent, usage, Party.NONE, 0);
   }
 

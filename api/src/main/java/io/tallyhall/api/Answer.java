@@ -1,7 +1,7 @@
 package io.tallyhall.api;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -282,9 +282,12 @@ public sealed interface Answer {
   /**
    * @param decidedAtMs the refund's own, which names the periods that count it
    * @param returned for each of the workspace's own limits that counted the work, how much of it
-   *     was of the period that still ran, and so gave room back. It is null for a refund from before release 0.8.0.
+   *     was of the period that still ran, and so gave room back. It is null for a refund from
+   *     before release 0.8.0.
    */
-  record Refunded(Amounts amounts, long decidedAtMs, boolean replayed, @Nullable Map<String, Long> returned) implements Answer {
+  record Refunded(
+      Amounts amounts, long decidedAtMs, boolean replayed, @Nullable Map<String, Long> returned)
+      implements Answer {
     public Refunded(Amounts amounts, long decidedAtMs, boolean replayed) {
       this(amounts, decidedAtMs, replayed, null);
     }
@@ -292,7 +295,6 @@ public sealed interface Answer {
     public Refunded returning(Map<String, Long> room) {
       return new Refunded(amounts, decidedAtMs, replayed, room);
     }
-
 
     @Override
     public Status status() {

@@ -24,7 +24,8 @@ public enum Field {
       case METER -> to.withMeter(from.meter());
       case PER -> {
         // Thresholds for each subject are other ones than a workspace's, so neither is implied.
-        Rules.check(!to.withPer(from.per()).alertsParties() || !to.isPooled(), "alert_at needs per");
+        Rules.check(
+            !to.withPer(from.per()).alertsParties() || !to.isPooled(), "alert_at needs per");
         yield to.withPer(from.per());
       }
       case SLIDING -> to.withSliding(from.sliding());
@@ -35,7 +36,9 @@ public enum Field {
       case ROLLOVER -> to.withRollover(from.extras().rollover());
       case ALERT_AT ->
           from.isPooled() == to.isPooled()
-              ? to.with(new LimitExtras(from.extras().alertAt(), to.extras().rollover(), to.extras().alertBelow()))
+              ? to.with(
+                  new LimitExtras(
+                      from.extras().alertAt(), to.extras().rollover(), to.extras().alertBelow()))
               : to;
       case ITEMISE, DEFAULT -> to;
     };

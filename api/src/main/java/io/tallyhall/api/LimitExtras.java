@@ -1,10 +1,10 @@
 package io.tallyhall.api;
 
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of a {@link LimitSpec} that any PUT may change, like the size.
@@ -32,7 +32,7 @@ public record LimitExtras(List<Integer> alertAt, long rollover, @Nullable Long a
   public LimitExtras {
     Rules.checkRange("rollover", rollover, 0, Rules.MAX_AMOUNT);
     Rules.checkAmount("alert_below", alertBelow == null ? 0 : alertBelow);
- alertAt.forEach(LimitExtras::checkPercent);
+    alertAt.forEach(LimitExtras::checkPercent);
     alertAt = alertAt.stream().distinct().sorted().toList();
     Rules.check(
         alertAt.size() <= MOST_THRESHOLDS, "alert_at may have " + MOST_THRESHOLDS + " percentages");
@@ -40,7 +40,9 @@ public record LimitExtras(List<Integer> alertAt, long rollover, @Nullable Long a
 
   public LimitExtras withAlertAt(long... percentages) {
     return new LimitExtras(
-        Arrays.stream(percentages).mapToObj(LimitExtras::checkPercent).toList(), rollover, alertBelow);
+        Arrays.stream(percentages).mapToObj(LimitExtras::checkPercent).toList(),
+        rollover,
+        alertBelow);
   }
 
   public LimitExtras withRollover(long upTo) {
@@ -75,8 +77,11 @@ public record LimitExtras(List<Integer> alertAt, long rollover, @Nullable Long a
     Rules.check(
         rollover == 0,
         "rollover is not for a sliding or concurrent limit, or one per subject or member");
-    Rules.check(lowBalance() == 0, "alert_below is not for a sliding or concurrent limit, or one per subject or member");
-    Rules.check(keepsWork || alertAt.isEmpty(), "alert_at is not for a sliding or concurrent limit");
+    Rules.check(
+        lowBalance() == 0,
+        "alert_below is not for a sliding or concurrent limit, or one per subject or member");
+    Rules.check(
+        keepsWork || alertAt.isEmpty(), "alert_at is not for a sliding or concurrent limit");
   }
 
   private static int checkPercent(long percent) {
@@ -87,20 +92,26 @@ public record LimitExtras(List<Integer> alertAt, long rollover, @Nullable Long a
   }
 
   void write(ByteWriter out) {
-    out.varint((alertAt.isEmpty() ? 0 : ALERT_AT) | (rollover > 0 ? ROLLOVER : 0) | (alertBelow == null ? 0 : ALERT_BELOW));
- if (!alertAt.isEmpty()) {
+    out.varint(
+        (alertAt.isEmpty() ? 0 : ALERT_AT)
+            | (rollover > 0 ? ROLLOVER : 0)
+            | (alertBelow == null ? 0 : ALERT_BELOW));
+    if (!alertAt.isEmpty()) {
       out.list(alertAt, (percent, to) -> to.varint(percent));
     }
     if (rollover > 0) {
       out.varint(rollover);
-}
-if (alertBelow != null) { out.varint(alertBelow); }
+    }
+    if (alertBelow != null) {
+      out.varint(alertBelow);
+    }
   }
 
   static LimitExtras read(ByteReader in) {
     int flags = in.upTo(ALL_FLAGS);
     return new LimitExtras(
         (flags & ALERT_AT) == 0 ? List.of() : in.list(from -> from.upTo(HIGHEST_PERCENT)),
-        (flags & ROLLOVER) == 0 ? 0 : in.varint(), (flags & ALERT_BELOW) == 0 ? null : in.varint());
+        (flags & ROLLOVER) == 0 ? 0 : in.varint(),
+        (flags & ALERT_BELOW) == 0 ? null : in.varint());
   }
 }

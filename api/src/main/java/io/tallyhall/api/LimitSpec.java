@@ -1,11 +1,11 @@
 package io.tallyhall.api;
 
-import java.util.List;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +139,8 @@ public record LimitSpec(
 
   /** Without what release 0.7.0 cannot read. Any other spec takes cluster format 8. */
   public LimitSpec asFormat7() {
-    return with(new LimitExtras(isPooled() ? extras.alertAt() : List.of(), extras.rollover(), null));
+    return with(
+        new LimitExtras(isPooled() ? extras.alertAt() : List.of(), extras.rollover(), null));
   }
 
   public LimitSpec with(LimitExtras others) {

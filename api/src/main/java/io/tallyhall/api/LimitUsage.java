@@ -36,22 +36,55 @@ public record LimitUsage(
     long falling,
     long refunded,
     @Nullable Window window,
-    boolean soft, @Nullable PaidBy paidBy) {
- /** How much of a row is written. Each form adds fields to the end of the one before. */
+    boolean soft,
+    @Nullable PaidBy paidBy) {
+  /** How much of a row is written. Each form adds fields to the end of the one before. */
   public enum Form {
     PLAIN,
     UNDER_A_CUT,
     WITH_REFUNDS,
-    WHOLE, WITH_PAYERS;
+    WHOLE,
+    WITH_PAYERS;
 
- private boolean has(Form other) {
+    private boolean has(Form other) {
       return compareTo(other) >= 0;
     }
   }
 
   /** With the fields of {@link Form#WHOLE}. */
-  public LimitUsage(String name, String meter, long limit, long used, long held, long nextLimit, long periodStartMs, long periodEndMs, boolean closed, boolean deleted, long overage, long falling, long refunded, @Nullable Window window, boolean soft) {
-    this(name, meter, limit, used, held, nextLimit, periodStartMs, periodEndMs, closed, deleted, overage, falling, refunded, window, soft, null);
+  public LimitUsage(
+      String name,
+      String meter,
+      long limit,
+      long used,
+      long held,
+      long nextLimit,
+      long periodStartMs,
+      long periodEndMs,
+      boolean closed,
+      boolean deleted,
+      long overage,
+      long falling,
+      long refunded,
+      @Nullable Window window,
+      boolean soft) {
+    this(
+        name,
+        meter,
+        limit,
+        used,
+        held,
+        nextLimit,
+        periodStartMs,
+        periodEndMs,
+        closed,
+        deleted,
+        overage,
+        falling,
+        refunded,
+        window,
+        soft,
+        null);
   }
 
   /** With the fields of {@link Form#PLAIN}. */
@@ -100,7 +133,9 @@ public record LimitUsage(
 
   /** The shortest that loses nothing. */
   public Form form() {
-    if (paidBy != null) { return Form.WITH_PAYERS; } else if (window != null || soft) {
+    if (paidBy != null) {
+      return Form.WITH_PAYERS;
+    } else if (window != null || soft) {
       return Form.WHOLE;
     } else if (refunded > 0) {
       return Form.WITH_REFUNDS;
@@ -119,8 +154,12 @@ public record LimitUsage(
     if (form.has(Form.WITH_REFUNDS)) {
       out.varint(refunded);
     }
-    if (form.has(Form.WHOLE)) { out.optional(window, Window::write).bool(soft); }
-if (form.has(Form.WITH_PAYERS)) { out.optional(paidBy, PaidBy::write); }
+    if (form.has(Form.WHOLE)) {
+      out.optional(window, Window::write).bool(soft);
+    }
+    if (form.has(Form.WITH_PAYERS)) {
+      out.optional(paidBy, PaidBy::write);
+    }
   }
 
   public static LimitUsage read(Form form, ByteReader in) {
@@ -139,6 +178,7 @@ if (form.has(Form.WITH_PAYERS)) { out.optional(paidBy, PaidBy::write); }
         form.has(Form.UNDER_A_CUT) ? in.varint() : 0,
         form.has(Form.WITH_REFUNDS) ? in.varint() : 0,
         form.has(Form.WHOLE) ? in.optional(Window::read) : null,
-        form.has(Form.WHOLE) && in.bool(), form.has(Form.WITH_PAYERS) ? in.optional(PaidBy::read) : null);
+        form.has(Form.WHOLE) && in.bool(),
+        form.has(Form.WITH_PAYERS) ? in.optional(PaidBy::read) : null);
   }
 }

@@ -64,7 +64,9 @@ public record Omitted(int bits) {
     return withLowBalanceOf(earlier, filled);
   }
 
-  /** That option says by itself whether it is left out. Ending it where it is off changes nothing. */
+  /**
+   * That option says by itself whether it is left out. Ending it where it is off changes nothing.
+   */
   private static LimitSpec withLowBalanceOf(LimitSpec earlier, LimitSpec given) {
     Long own = given.extras().alertBelow();
     boolean keeps = own == null || (own == 0 && earlier.extras().lowBalance() == 0);

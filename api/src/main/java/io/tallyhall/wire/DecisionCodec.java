@@ -1,7 +1,5 @@
 package io.tallyhall.wire;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.DecideBytes;
@@ -13,6 +11,8 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The calls about a key, and checks. Tags below 16 are for their {@link Op}. */
@@ -52,8 +52,8 @@ final class DecisionCodec implements FeatureCodec {
   /** Comes, with the totals, before the whole of a look-up's answer. */
   private static final int WITH_REPORTED = 189;
 
- /** Comes, with the room, before the whole of an answer that has a refund. */
- private static final int WITH_RETURNED = 201;
+  /** Comes, with the room, before the whole of an answer that has a refund. */
+  private static final int WITH_RETURNED = 201;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
@@ -148,14 +148,14 @@ final class DecisionCodec implements FeatureCodec {
       out.optional(a.decidedAtMs(), Fields::writeNumber);
     } else if (answer instanceof Answer.Refunded a) {
       writeReturned(a, version, out);
- writeRefunded(a, out.u8(REFUNDED));
+      writeRefunded(a, out.u8(REFUNDED));
     } else if (answer instanceof Answer.Extended a) {
       out.u8(EXTENDED).varint(a.expiresAtMs());
     } else if (answer instanceof Answer.Conflict a) {
       out.u8(CONFLICT).string(a.message());
       out.optional(a.hold(), (state, to) -> to.u8(state.ordinal()));
     } else if (answer instanceof Answer.Found a) {
- writeReturned(a.refund(), version, out);
+      writeReturned(a.refund(), version, out);
       if (!a.reported().isEmpty() && version > Hello.OLDEST_VERSION) {
         a.reported().write(out.u8(WITH_REPORTED));
       }
@@ -225,7 +225,8 @@ final class DecisionCodec implements FeatureCodec {
   private static void writeReturned(Answer.@Nullable Refunded refund, int version, ByteWriter out) {
     Map<String, Long> returned = refund == null ? null : refund.returned();
     if (returned != null && version > Hello.OLDEST_VERSION) {
-      out.u8(WITH_RETURNED).list(returned.entrySet(), (it, to) -> to.string(it.getKey()).varint(it.getValue()));
+      out.u8(WITH_RETURNED)
+          .list(returned.entrySet(), (it, to) -> to.string(it.getKey()).varint(it.getValue()));
     }
   }
 

@@ -164,7 +164,7 @@ final class LimitCodec implements FeatureCodec {
   }
 
   private static void writeLimit(Answer.Limit limit, int version, ByteWriter out) {
- readable(limit.spec(), version).write(out.string(limit.name()));
+    readable(limit.spec(), version).write(out.string(limit.name()));
     out.varint(limit.size()).varint(limit.version());
   }
 
@@ -188,8 +188,8 @@ final class LimitCodec implements FeatureCodec {
   }
 
   private static void writeUsage(List<LimitUsage> rows, int version, ByteWriter out) {
-Form needed = rows.stream().map(LimitUsage::form).max(Form::compareTo).orElse(Form.PLAIN);
-Form form = needed == Form.WITH_PAYERS && version == Hello.OLDEST_VERSION ? Form.WHOLE : needed;
+    Form needed = rows.stream().map(LimitUsage::form).max(Form::compareTo).orElse(Form.PLAIN);
+    Form form = needed == Form.WITH_PAYERS && version == Hello.OLDEST_VERSION ? Form.WHOLE : needed;
     out.u8(USAGE.get(form.ordinal())).list(rows, (row, to) -> row.write(form, to));
   }
 

@@ -70,7 +70,10 @@ final class PlanCodec implements FeatureCodec {
   }
 
   private static PlanView readable(PlanView view, int version) {
-    return view.with(view.plan().limits().stream().map(it -> it.with(LimitCodec.readable(it.spec(), version))).toList());
+    return view.with(
+        view.plan().limits().stream()
+            .map(it -> it.with(LimitCodec.readable(it.spec(), version)))
+            .toList());
   }
 
   @Override

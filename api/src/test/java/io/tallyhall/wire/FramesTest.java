@@ -3,7 +3,6 @@ package io.tallyhall.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
@@ -19,6 +18,7 @@ import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.ListSubjects;
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
@@ -482,22 +482,26 @@ class FramesTest {
   @Test
   void version4IsNotToldOfPayersReturnedRoomOrNewerAlerts() {
     var paid = new PaidBy(1, 2, 3, 4, 5);
-var found = new Answer.Found(Status.ALLOWED, AMOUNTS, 3, HOLD, Amounts.NONE);
-LimitSpec each = SPEC.withPer(Per.SUBJECT);
+    var found = new Answer.Found(Status.ALLOWED, AMOUNTS, 3, HOLD, Amounts.NONE);
+    LimitSpec each = SPEC.withPer(Per.SUBJECT);
     Map<Answer, Answer> asVersion4 =
         Map.of(
-            new Answer.Usage(List.of(new LimitUsage("a", "b", 9, 6, 0, 4, 5, 6, true, false, 0, 0, 0, null, false, paid))),
+            new Answer.Usage(
+                List.of(
+                    new LimitUsage(
+                        "a", "b", 9, 6, 0, 4, 5, 6, true, false, 0, 0, 0, null, false, paid))),
             new Answer.Usage(List.of(new LimitUsage("a", "b", 9, 6, 0, 4, 5, 6, true, false, 0))),
             new Answer.Refunded(AMOUNTS, 1, true, Map.of("monthly", 0L, "total", 3L)),
             new Answer.Refunded(AMOUNTS, 1, true),
- found.with(new Answer.Refunded(AMOUNTS, 1, false, Map.of())),
- found.with(new Answer.Refunded(AMOUNTS, 1, false)),
- new Answer.Limit("a", SPEC.withAlertAt(80).withAlertBelow(5), 1, 2),
- new Answer.Limit("a", SPEC.withAlertAt(80), 1, 2),
- new PlanView(Plan.of("p", new PlanLimit("a", each.withAlertAt(80), 1)), false, false, 0),
- new PlanView(Plan.of("p", new PlanLimit("a", each, 1)), false, false, 0));
+            found.with(new Answer.Refunded(AMOUNTS, 1, false, Map.of())),
+            found.with(new Answer.Refunded(AMOUNTS, 1, false)),
+            new Answer.Limit("a", SPEC.withAlertAt(80).withAlertBelow(5), 1, 2),
+            new Answer.Limit("a", SPEC.withAlertAt(80), 1, 2),
+            new PlanView(
+                Plan.of("p", new PlanLimit("a", each.withAlertAt(80), 1)), false, false, 0),
+            new PlanView(Plan.of("p", new PlanLimit("a", each, 1)), false, false, 0));
 
- asVersion4.forEach(
+    asVersion4.forEach(
         (whole, older) -> {
           assertThat(sentIn(Hello.VERSION, whole)).isEqualTo(whole);
           assertThat(sentIn(Hello.OLDEST_VERSION, whole)).isEqualTo(older);

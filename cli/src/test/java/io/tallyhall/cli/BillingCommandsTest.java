@@ -43,7 +43,9 @@ class BillingCommandsTest {
     assertThat(run("record over job work=1 work=2").err()).contains("each meter once");
 
     assertThat(run("usage over").ok()).containsPattern("100 +100 +0 +0 +30 ");
-    assertThat(run("export --name work").ok()).contains("\"overage\"").endsWith(",30,0" + ",\"\"".repeat(5) + "\r\n");
+    assertThat(run("export --name work").ok())
+        .contains("\"overage\"")
+        .endsWith(",30,0" + ",\"\"".repeat(5) + "\r\n");
   }
 
   @Test

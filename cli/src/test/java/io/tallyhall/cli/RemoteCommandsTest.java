@@ -137,10 +137,12 @@ class RemoteCommandsTest {
     run("limits delete upgraded calls").ok();
     run("limits set upgraded calls 900 --period month").ok();
 
+    String noPayers = ",\"\"".repeat(5);
     assertThat(run("export --name calls").ok().lines().skip(1))
         .satisfiesExactly(
-            deleted -> assertThat(deleted).endsWith(",50,40,0,10,\"false\",\"true\",0,0"),
-            live -> assertThat(live).endsWith(",900,0,0,900,\"false\",\"false\",0,0"));
+            deleted ->
+                assertThat(deleted).endsWith(",50,40,0,10,\"false\",\"true\",0,0" + noPayers),
+            live -> assertThat(live).endsWith(",900,0,0,900,\"false\",\"false\",0,0" + noPayers));
     assertThat(run("usage upgraded --json").json().path("usage")).hasSize(1);
     assertThat(run("usage upgraded --include-deleted").ok()).contains("DELETED");
 

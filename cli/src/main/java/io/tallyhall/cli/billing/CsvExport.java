@@ -28,7 +28,12 @@ public final class CsvExport {
           "final",
           "deleted",
           "overage",
-          "refunded", "from_size", "from_grants", "from_credit", "credit_expired", "credit_left");
+          "refunded",
+          "from_size",
+          "from_grants",
+          "from_credit",
+          "credit_expired",
+          "credit_left");
 
   private CsvExport() {}
 

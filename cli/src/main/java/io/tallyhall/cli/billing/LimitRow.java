@@ -56,7 +56,9 @@ public record LimitRow(
                   "every",
                   "sliding",
                   "soft",
-                  "alert_at", "rollover", "alert_below"))
+                  "alert_at",
+                  "rollover",
+                  "alert_below"))
           .toList();
 
   public static final List<String> FIELDS =
@@ -92,7 +94,8 @@ public record LimitRow(
     String meter = field.apply("meter").isEmpty() ? name : field.apply("meter");
     PeriodKind kind = parsePeriod(field.apply("period"));
     long limit = WrittenAmount.parse("limit", field.apply("limit"), thousands);
-LimitSpec spec = spec(meter, kind, field.apply("time_zone"), unlessNone(field.apply("anchor")))
+    LimitSpec spec =
+        spec(meter, kind, field.apply("time_zone"), unlessNone(field.apply("anchor")))
             .withPer(per(field.apply("per")))
             .withEvery(
                 field.apply("every").isEmpty()
@@ -106,8 +109,15 @@ LimitSpec spec = spec(meter, kind, field.apply("time_zone"), unlessNone(field.ap
                     : WrittenAmount.parse("rollover", field.apply("rollover"), thousands))
             .withAlertAt(percentages(unlessNone(field.apply("alert_at"))));
     String below = field.apply("alert_below");
-    return new LimitRow(place, field.apply("workspace"), name, limit,
-        below.isEmpty() ? spec : spec.withAlertBelow(WrittenAmount.parse("alert_below", below, thousands)), flag("replace", field.apply("replace")),
+    return new LimitRow(
+        place,
+        field.apply("workspace"),
+        name,
+        limit,
+        below.isEmpty()
+            ? spec
+            : spec.withAlertBelow(WrittenAmount.parse("alert_below", below, thousands)),
+        flag("replace", field.apply("replace")),
         Omitted.where(each -> field.apply(each.toString()).isEmpty()));
   }
 

@@ -2,9 +2,9 @@ package io.tallyhall.cli.remote;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URLDecoder;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -30,13 +30,15 @@ record DatabaseUrl(String jdbc, @Nullable String user) {
     }
     String authority = url.getRawAuthority();
     int at = authority.lastIndexOf('@');
-    String user = at < 0 ? null : URLDecoder.decode(authority.substring(0, at).replace("+", "%2B"), UTF_8);
+    String user =
+        at < 0 ? null : URLDecoder.decode(authority.substring(0, at).replace("+", "%2B"), UTF_8);
     String query = url.getRawQuery() == null ? "" : "?" + url.getRawQuery();
     if (authority.substring(0, at + 1).contains(":") || query.matches("(?i).*[?&]password=.*")) {
       throw new IllegalArgumentException(
           "--into takes no password, which other users could see; put it in PGPASSWORD or ~/.pgpass");
     }
-    return new DatabaseUrl("jdbc:postgresql://" + authority.substring(at + 1) + url.getRawPath() + query, user);
+    return new DatabaseUrl(
+        "jdbc:postgresql://" + authority.substring(at + 1) + url.getRawPath() + query, user);
   }
 
   Connection connect() throws SQLException {

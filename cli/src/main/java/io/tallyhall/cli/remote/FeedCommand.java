@@ -17,16 +17,18 @@ import picocli.CommandLine.Option;
     description = "Follows the line items into .jsonl files or PostgreSQL, each row exactly once.")
 public final class FeedCommand extends RemoteCommand {
   private static final long POLL_MS = 500;
-  
 
   @Option(
       names = "--to",
-      
       paramLabel = "DIR",
       description = "Gets the files and the cursor. A later run goes on from there.")
   @Nullable Path folder;
 
-  @Option(names = "--into", paramLabel = "URL", description = "Or a database, such as postgresql://me@localhost/books, which gets the schema tallyhall.")
+  @Option(
+      names = "--into",
+      paramLabel = "URL",
+      description =
+          "Or a database, such as postgresql://me@localhost/books, which gets the schema tallyhall.")
   @Nullable String database;
 
   @Option(names = "--workspace", paramLabel = "NAME", description = "Only this workspace's rows.")
@@ -44,8 +46,8 @@ public final class FeedCommand extends RemoteCommand {
   @Option(names = "--once", description = "Stop once it has caught up.")
   boolean once;
 
- /** Until then a failure is more likely a mistake than an outage. */
- private boolean isRunning;
+  /** Until then a failure is more likely a mistake than an outage. */
+  private boolean isRunning;
 
   @Override
   JsonNode ask(Api api) throws IOException {
@@ -64,7 +66,8 @@ public final class FeedCommand extends RemoteCommand {
   }
 
   /** A follower outlasts an outage of the database too. */
-  private JsonNode followInto(Api api, DatabaseUrl url, FeedSelection selection) throws IOException {
+  private JsonNode followInto(Api api, DatabaseUrl url, FeedSelection selection)
+      throws IOException {
     while (true) {
       try (FeedDatabase tables = new FeedDatabase(url, selection)) {
         return follow(api, tables);
@@ -83,7 +86,7 @@ public final class FeedCommand extends RemoteCommand {
     Instant beganHere = Instant.now();
     Instant began = null;
     for (JsonNode page = readPatiently(api, sink.cursor()); ; ) {
- isRunning = true;
+      isRunning = true;
       String cursor = page.path("next_cursor").asText();
       String through = page.path("complete_through").asText();
       boolean hasMore = page.path("has_more").asBoolean();
@@ -113,7 +116,9 @@ public final class FeedCommand extends RemoteCommand {
       try {
         return read(api, cursor);
       } catch (IOException e) {
-        if (once || !isRunning || (e instanceof Api.Refusal refusal && !refusal.answer.has("retry_after_ms"))) {
+        if (once
+            || !isRunning
+            || (e instanceof Api.Refusal refusal && !refusal.answer.has("retry_after_ms"))) {
           throw e;
         }
         pauseAfter(e);

@@ -16,7 +16,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 
-/** The tables of {@code tallyhall feed --into}. A page's rows and its cursor are one transaction. */
+/**
+ * The tables of {@code tallyhall feed --into}. A page's rows and its cursor are one transaction.
+ */
 final class FeedDatabase implements FeedSink {
   /** The follower should begin again from the stored cursor, which a failover may have set back. */
   static final class Interrupted extends IOException {
@@ -79,7 +81,9 @@ final class FeedDatabase implements FeedSink {
       sql.execute("select pg_advisory_xact_lock(hashtext('tallyhall feed'))");
       if (!isTrue(sql, "select current_setting('server_encoding') = 'UTF8'")) {
         throw new SQLException("the database must have the encoding UTF8, as names and keys do");
-      } else if (!isTrue(sql, "select exists (select from pg_tables where (schemaname, tablename) = ('tallyhall', 'feed_cursors'))")) {
+      } else if (!isTrue(
+          sql,
+          "select exists (select from pg_tables where (schemaname, tablename) = ('tallyhall', 'feed_cursors'))")) {
         sql.execute(new String(schema.readAllBytes(), UTF_8));
       }
     }
@@ -131,7 +135,8 @@ final class FeedDatabase implements FeedSink {
       move.setString(4, part);
       move.setString(5, cursor);
       if (move.executeUpdate() != 1) {
-        throw new Interrupted("its cursor in the database has changed; is another tallyhall feed running?", null);
+        throw new Interrupted(
+            "its cursor in the database has changed; is another tallyhall feed running?", null);
       }
       insert.setString(1, Api.JSON.writeValueAsString(appended));
       insert.executeUpdate();

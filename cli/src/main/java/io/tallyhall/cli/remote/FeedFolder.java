@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.server.runtime.DurableFiles;
 import java.io.BufferedOutputStream;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * both.
  */
 final class FeedFolder implements FeedSink {
- private static final long FILE_BYTES = 64 << 20;
+  private static final long FILE_BYTES = 64 << 20;
   private static final String STATE = "cursor.json";
 
   private final Path folder;
@@ -52,15 +51,17 @@ final class FeedFolder implements FeedSink {
   }
 
   @Override
- public @Nullable String cursor() {
+  public @Nullable String cursor() {
     return cursor;
   }
 
   @Override
- public boolean isFull() throws IOException { return draft != null && draft.size() >= FILE_BYTES; }
+  public boolean isFull() throws IOException {
+    return draft != null && draft.size() >= FILE_BYTES;
+  }
 
   @Override
- public void append(JsonNode rows) throws IOException {
+  public void append(JsonNode rows) throws IOException {
     if (rows.isEmpty()) {
       return;
     } else if (draft == null) {
@@ -77,7 +78,7 @@ final class FeedFolder implements FeedSink {
   }
 
   @Override
- public void commit(String next, String completeThrough) throws IOException {
+  public void commit(String next, String completeThrough) throws IOException {
     if (draft != null) {
       draft.force(true);
       draft.close();

@@ -61,7 +61,15 @@ public final class KeyCommands {
     @Override
     void show(JsonNode answer, PrintWriter out) {
       TextTable.print(
-          out, List.of(answer), "status", "billed", "returned", "shortfall", "hold", "expires_at", "replayed");
+          out,
+          List.of(answer),
+          "status",
+          "billed",
+          "returned",
+          "shortfall",
+          "hold",
+          "expires_at",
+          "replayed");
     }
   }
 

@@ -50,7 +50,9 @@ public final class LimitsCommand {
         "time_zone",
         "anchor",
         "rollover",
-        "alert_at", "alert_below", "version");
+        "alert_at",
+        "alert_below",
+        "version");
   }
 
   private static JsonNode put(Api api, LimitRow row, @Nullable Long ifVersion) throws IOException {
@@ -110,7 +112,10 @@ public final class LimitsCommand {
         description = "Send alerts, with thresholds such as 80,100. With none, they end.")
     String alertAt = "";
 
-    @Option(names = "--alert-below", paramLabel = "AMOUNT", description = "Send an alert when less than this is unspent. 0 turns it off.")
+    @Option(
+        names = "--alert-below",
+        paramLabel = "AMOUNT",
+        description = "Send an alert when less than this is unspent. 0 turns it off.")
     String alertBelow = "";
 
     @Option(
@@ -174,7 +179,7 @@ public final class LimitsCommand {
       fields.putAll(
           Map.of("soft", Objects.toString(soft, ""), "alert_at", alertAt, "rollover", rollover));
       fields.put("alert_below", alertBelow);
- return put(api, LimitRow.parse("", fields, thousands), ifVersion);
+      return put(api, LimitRow.parse("", fields, thousands), ifVersion);
     }
 
     @Override

@@ -37,7 +37,9 @@ final class CustomerView {
     cluster.cluster.sendAlertsTo(
         (alert, taken) -> {
           alertsOf(alert.workspace())
-              .add(List.of(nameOf(alert.usage()), alert.party(), alert.type(), alert.id()).toString());
+              .add(
+                  List.of(nameOf(alert.usage()), alert.party(), alert.type(), alert.id())
+                      .toString());
           taken.accept(true);
         });
   }
@@ -148,7 +150,9 @@ final class CustomerView {
       Answer refund = cluster.ask(Decide.refund(bill.workspace(), bill.key(), Amounts.NONE));
       seen.put(
           "refund of " + bill.key(),
-          refund instanceof Answer.Refunded it ? Arrays.asList(it.amounts(), it.replayed(), it.returned()) : refund);
+          refund instanceof Answer.Refunded it
+              ? Arrays.asList(it.amounts(), it.replayed(), it.returned())
+              : refund);
     }
     customer.overrides.forEach(it -> seen.put("resend of " + it.key(), cluster.ask(it)));
     for (Request.Grant grant : customer.grants) {
@@ -191,7 +195,8 @@ final class CustomerView {
                       it.overage(),
                       it.held(),
                       it.refunded(),
-                      it.inWindow(), it.paidBy()));
+                      it.inWindow(),
+                      it.paidBy()));
         }
       }
     }

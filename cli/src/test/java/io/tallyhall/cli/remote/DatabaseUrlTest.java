@@ -11,8 +11,10 @@ class DatabaseUrlTest {
   @Test
   void itIsWrittenAsForPsql() {
     assertThat(DatabaseUrl.parse("postgres://a%40b+c@db_1:5433/books?sslmode=verify-full"))
-        .isEqualTo(new DatabaseUrl("jdbc:postgresql://db_1:5433/books?sslmode=verify-full", "a@b+c"));
-    assertThat(DatabaseUrl.parse("postgresql://[::1]/books")).isEqualTo(new DatabaseUrl("jdbc:postgresql://[::1]/books", null));
+        .isEqualTo(
+            new DatabaseUrl("jdbc:postgresql://db_1:5433/books?sslmode=verify-full", "a@b+c"));
+    assertThat(DatabaseUrl.parse("postgresql://[::1]/books"))
+        .isEqualTo(new DatabaseUrl("jdbc:postgresql://[::1]/books", null));
   }
 
   @ParameterizedTest
@@ -26,6 +28,9 @@ class DatabaseUrlTest {
         "secret"
       })
   void aPasswordOrAnotherFormIsRefusedAndNotRepeated(String text) {
-    assertThatIllegalArgumentException().isThrownBy(() -> DatabaseUrl.parse(text)).withMessageStartingWith("--into").withMessageNotContaining("secret");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> DatabaseUrl.parse(text))
+        .withMessageStartingWith("--into")
+        .withMessageNotContaining("secret");
   }
 }

@@ -4,10 +4,10 @@ import static io.tallyhall.api.Rules.MAX_AMOUNT;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
@@ -67,8 +67,18 @@ final class AnswerLaws {
     PaidBy paid = row.paidBy();
     if (paid != null) {
       assertThat(row.closed()).as("%s", row).isTrue();
-      assertThat(paid.size() + paid.grants() + paid.credit()).as("%s", row).isBetween(row.used() - row.refunded(), row.used());
-      assertThat(LongStream.of(paid.size(), paid.grants(), paid.credit(), paid.creditExpired(), paid.creditLeft())).as("%s", row).allMatch(amount -> amount >= 0 && amount <= MAX_AMOUNT);
+      assertThat(paid.size() + paid.grants() + paid.credit())
+          .as("%s", row)
+          .isBetween(row.used() - row.refunded(), row.used());
+      assertThat(
+              LongStream.of(
+                  paid.size(),
+                  paid.grants(),
+                  paid.credit(),
+                  paid.creditExpired(),
+                  paid.creditLeft()))
+          .as("%s", row)
+          .allMatch(amount -> amount >= 0 && amount <= MAX_AMOUNT);
     }
     assertThat(LongStream.of(row.limit(), row.used(), row.held(), row.overage(), row.refunded()))
         .as("%s", row)

@@ -40,7 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BalancesAndPartiesAlertsTest {
   private static final LimitSpec MONTHLY = LimitSpec.of("tokens", PeriodKind.MONTH);
   private static final LimitSpec PREPAID = MONTHLY.withSoft(true).withAlertBelow(100);
-  private static final LimitSpec EACH = MONTHLY.withSoft(true).withPer(Per.SUBJECT).withAlertAt(50, 100);
+  private static final LimitSpec EACH =
+      MONTHLY.withSoft(true).withPer(Per.SUBJECT).withAlertAt(50, 100);
   private static final long CENSUS_MS = 9_500;
 
   /** A workspace, and its receiver. */
@@ -68,11 +69,13 @@ class BalancesAndPartiesAlertsTest {
     }
 
     void grant(String key, long amount) {
-      assertThat(ask(new Request.Grant(SHOP, "tokens", key, amount, Answer.NEVER)).status()).isEqualTo(Status.GRANTED);
+      assertThat(ask(new Request.Grant(SHOP, "tokens", key, amount, Answer.NEVER)).status())
+          .isEqualTo(Status.GRANTED);
     }
 
     void charge(String key, long amount, Party party) {
-      assertThat(ask(Decide.charge(SHOP, key, tokens(amount)).by(party)).status()).isEqualTo(Status.ALLOWED);
+      assertThat(ask(Decide.charge(SHOP, key, tokens(amount)).by(party)).status())
+          .isEqualTo(Status.ALLOWED);
     }
 
     /** Those since the last call, without final ones. */
@@ -82,7 +85,11 @@ class BalancesAndPartiesAlertsTest {
       told = taken.size();
       return fresh.stream()
           .filter(it -> it.type() != Alert.Type.FINAL)
-          .map(it -> it.type() == Alert.Type.LOW_BALANCE ? "balance " + it.balance() : it.party() + " at " + it.percent())
+          .map(
+              it ->
+                  it.type() == Alert.Type.LOW_BALANCE
+                      ? "balance " + it.balance()
+                      : it.party() + " at " + it.percent())
           .toList();
     }
 
@@ -127,7 +134,9 @@ class BalancesAndPartiesAlertsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void splitsMergesAndNewLeadersChangeNoAlertAndNoId(int seed) {
-    assertThat(idsOfAHistory(seed, true)).hasSizeGreaterThan(3).isEqualTo(idsOfAHistory(seed, false));
+    assertThat(idsOfAHistory(seed, true))
+        .hasSizeGreaterThan(3)
+        .isEqualTo(idsOfAHistory(seed, false));
   }
 
   private static Set<Position> idsOfAHistory(int seed, boolean isShaken) {
@@ -250,7 +259,8 @@ class BalancesAndPartiesAlertsTest {
   }
 
   private static LimitSpec put(Shop shop, LimitSpec spec) {
-    return ((Answer.Limit) shop.ask(new Request.PutLimit(SHOP, "tokens", spec, 500, null, 0))).spec();
+    return ((Answer.Limit) shop.ask(new Request.PutLimit(SHOP, "tokens", spec, 500, null, 0)))
+        .spec();
   }
 
   @ParameterizedTest
@@ -266,7 +276,10 @@ class BalancesAndPartiesAlertsTest {
 
     shop.charge("d", 1, member);
     assertThat(shop.news()).containsExactly(member + " at 80");
-    assertThat(shop.taken.values()).singleElement().extracting(it -> it.usage().used()).isEqualTo(150L);
+    assertThat(shop.taken.values())
+        .singleElement()
+        .extracting(it -> it.usage().used())
+        .isEqualTo(150L);
   }
 
   @Test
@@ -281,7 +294,8 @@ class BalancesAndPartiesAlertsTest {
 
   @Test
   void unsentAlertsOfSubjectsAreBoundedAndTheRestArrive() {
-    Shop shop = new Shop(1, EACH.withAlertAt(IntStream.rangeClosed(1, 16).asLongStream().toArray()), 100);
+    Shop shop =
+        new Shop(1, EACH.withAlertAt(IntStream.rangeClosed(1, 16).asLongStream().toArray()), 100);
     shop.takes = false;
     for (int user = 0; user < 2_000; user++) {
       shop.charge("k" + user, 20, Party.of(("%0" + 250 + "d").formatted(user)));
@@ -291,7 +305,7 @@ class BalancesAndPartiesAlertsTest {
     shop.rig.pass(6 * CENSUS_MS);
 
     // With such a name, each of the 32,000 takes about 600 bytes.
- assertThat(shop.taken.size()).isBetween(12_000, 15_000);
+    assertThat(shop.taken.size()).isBetween(12_000, 15_000);
     shop.rig.assertSound();
   }
 
@@ -301,7 +315,8 @@ class BalancesAndPartiesAlertsTest {
     for (LimitSpec spec : List.of(PREPAID, EACH)) {
       Plan plan = Plan.of("plan", new PlanLimit("other", spec, 1));
       assertThat(rig.ask(PlanChange.put(plan, false, 0)).status()).isEqualTo(Status.BUSY);
-      assertThat(rig.ask(new Request.PutLimit(SHOP, "other", spec, 1, null, 0)).status()).isEqualTo(Status.BUSY);
+      assertThat(rig.ask(new Request.PutLimit(SHOP, "other", spec, 1, null, 0)).status())
+          .isEqualTo(Status.BUSY);
     }
   }
 }

@@ -65,7 +65,7 @@ final class FuzzedCalls {
   final long spanMs;
 
   private final Dice dice;
- private boolean usesFormat8;
+  private boolean usesFormat8;
   private final LongSupplier clock;
   private final PeriodKind usualPeriod;
   private final int extremePercent;

@@ -71,7 +71,9 @@ final class FuzzedRun {
             List.of(this::callsAtOnce));
     // Entries of format 7 keep its faults with extreme amounts.
     rig.clusterFormat = !calls.hasExtremes() && dice.chance(30) ? 7 : rig.clusterFormat;
- if (rig.clusterFormat == 8) { calls.enterFormat8(); }
+    if (rig.clusterFormat == 8) {
+      calls.enterFormat8();
+    }
     IntStream.range(0, 3).forEach(_ -> decide(calls.putPlan()));
     calls.signUp().forEach(this::decide);
     if (dice.chance(50)) {
@@ -179,7 +181,7 @@ final class FuzzedRun {
   private void upgrade() {
     tell("the cluster is in format 8");
     rig.clusterFormat = 8;
- calls.enterFormat8();
+    calls.enterFormat8();
   }
 
   /** The store may keep a record for any time beyond the retention. */

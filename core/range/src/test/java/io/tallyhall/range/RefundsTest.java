@@ -4,7 +4,6 @@ import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
@@ -17,6 +16,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +41,8 @@ class RefundsTest {
 
     assertThat(rig.charge(rig.keyIn(ways / 2), 40).status()).isEqualTo(Status.ALLOWED);
     assertThat(refund(key, tokens(40)))
-        .isEqualTo(new Answer.Refunded(tokens(40), made.decidedAtMs(), true, Map.of("tokens", 40L)));
+        .isEqualTo(
+            new Answer.Refunded(tokens(40), made.decidedAtMs(), true, Map.of("tokens", 40L)));
     assertThat(List.of(refund(key, tokens(41)), refund(key, Amounts.NONE)))
         .extracting(Answer::status)
         .containsOnly(Status.MISMATCH);

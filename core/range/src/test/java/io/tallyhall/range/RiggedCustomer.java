@@ -4,7 +4,6 @@ import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.START_MS;
 import static io.tallyhall.range.Rig.tokens;
 
-import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
@@ -12,6 +11,7 @@ import io.tallyhall.api.Field;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Omitted;
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
@@ -120,7 +120,13 @@ final class RiggedCustomer {
     figures.bill(label, row.used(), row.overage(), row.refunded(), row.held(), row.closed());
     PaidBy paid = row.paidBy();
     if (paid != null) {
-      figures.payers(label, paid.size(), paid.grants(), paid.credit(), paid.creditExpired(), paid.creditLeft());
+      figures.payers(
+          label,
+          paid.size(),
+          paid.grants(),
+          paid.credit(),
+          paid.creditExpired(),
+          paid.creditLeft());
     }
   }
 
@@ -210,7 +216,8 @@ final class RiggedCustomer {
               " " + it.billed().get("tokens") + " shortfall " + it.shortfall().get("tokens");
           case Answer.Reported it ->
               " " + it.amounts().get("tokens") + (it.grown() == null ? "" : " grown " + it.grown());
-          case Answer.Refunded it -> " " + it.amounts().get("tokens") + " returned " + it.returned();
+          case Answer.Refunded it ->
+              " " + it.amounts().get("tokens") + " returned " + it.returned();
           case Answer.TakenBack it -> " " + it.amount();
           default -> "";
         };

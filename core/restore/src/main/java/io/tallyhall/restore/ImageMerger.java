@@ -143,7 +143,7 @@ public final class ImageMerger {
     List<RestoreItem> rows = addSubjects(image, used);
     List<RestoreItem> items = finishUpTo(used);
     items.addAll(rows);
- items.addAll(image.state().partyAlerts().within(used));
+    items.addAll(image.state().partyAlerts().within(used));
     // A list of workspaces visits only the ranges in which one can begin.
     Position listed = used.first().firstOfWorkspace();
     image

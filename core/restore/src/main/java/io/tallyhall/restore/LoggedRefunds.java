@@ -2,7 +2,6 @@ package io.tallyhall.restore;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tallyhall.ledger.command.ReturnedRoom;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Party;
@@ -13,6 +12,7 @@ import io.tallyhall.ledger.command.Details;
 import io.tallyhall.ledger.command.Hold;
 import io.tallyhall.ledger.command.KeyRecord;
 import io.tallyhall.ledger.command.RestoreItem;
+import io.tallyhall.ledger.command.ReturnedRoom;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.rules.PartyRefunds;
@@ -45,7 +45,7 @@ final class LoggedRefunds {
   private final Map<String, List<WorkLine>> lateReports = new HashMap<>();
 
   private final Map<Position, Made> made = new TreeMap<>();
- private final Map<Position, ReturnedRoom> returned = new HashMap<>();
+  private final Map<Position, ReturnedRoom> returned = new HashMap<>();
 
   LoggedRefunds(String workspace, WorkBiller biller) {
     this.biller = biller;
@@ -171,8 +171,8 @@ final class LoggedRefunds {
 
   private void count(WorkLine line, Bill bill, Cost cost) {
     Position key = line.decidedAt(line.position());
- returned.putIfAbsent(line.position(), ReturnedRoom.NONE);
- for (int id :
+    returned.putIfAbsent(line.position(), ReturnedRoom.NONE);
+    for (int id :
         Refunds.limitsOf(
             budgets.limitSet(),
             cost,
@@ -181,7 +181,8 @@ final class LoggedRefunds {
       Limit limit = budgets.limitSet().limit(id);
       MergedBudget budget = budgets.periods().at(id, line.timeMs());
       Refunded refunded = new Claim.Refund(cost, bill.decidedAtMs).in(limit, budget.period);
-      returned.computeIfPresent(line.position(), (_, room) -> room.plus(budgets.limitSet(), limit, refunded));
+      returned.computeIfPresent(
+          line.position(), (_, room) -> room.plus(budgets.limitSet(), limit, refunded));
       if (limit.spec().isPooled() && work.hasRefund(line)) {
         budget.uncountFromLaterHolders(refunded, budgets.startMs());
       }
@@ -258,7 +259,8 @@ final class LoggedRefunds {
                     own.record().decidedAtMs(),
                     refund.cost,
                     refund.whole,
-                    budgets.formats().at(timeMs) >= 7, budgets.formats().at(timeMs) >= 8 ? returned.get(key) : null);
+                    budgets.formats().at(timeMs) >= 7,
+                    budgets.formats().at(timeMs) >= 8 ? returned.get(key) : null);
             items.add(
                 new RestoreItem.OfRecord(
                         record.positionFor(key), Math.max(timeMs, own.endedAtMs()), record)

@@ -195,7 +195,7 @@ final class MergedSubjects {
     if (PartyClaims.applies(limit.spec(), party)) {
       SubjectReplay replay = replayOf(rowOf(party, limit));
       replay.party = party;
-boolean mayHaveMissedIt =
+      boolean mayHaveMissedIt =
           budgets.history().racing(bill.timeMs(), limit.spec().meter()).stream()
               .anyMatch(change -> change.limit() == limit.id());
       replay.bills.add(
@@ -229,7 +229,7 @@ boolean mayHaveMissedIt =
     if (PartyClaims.applies(limit.spec(), party) && limit.spec().keepsWork()) {
       SubjectRow row = rowOf(party, limit);
       replayOf(row).party = party;
-Destination in = replayOf(row).destinationOf(bill.budget(), budgets.limitSet());
+      Destination in = replayOf(row).destinationOf(bill.budget(), budgets.limitSet());
       var total = new Total(row.position(), in.limit().id(), in.period().endMs());
       loggedWork.merge(total, bill.amount(), MergedBudget::sum);
       if (!isBilled) {
@@ -265,7 +265,7 @@ Destination in = replayOf(row).destinationOf(bill.budget(), budgets.limitSet());
                           in.period(),
                           "the order of a subject's work and a change of its size"));
           rows.put(position, result.row());
-result.alerts().forEach(alert -> records.add(new RestoreItem.OfPartyAlert(alert)));
+          result.alerts().forEach(alert -> records.add(new RestoreItem.OfPartyAlert(alert)));
           result
               .fits()
               .forEach(
@@ -309,7 +309,8 @@ result.alerts().forEach(alert -> records.add(new RestoreItem.OfPartyAlert(alert)
   }
 
   private SubjectReplay replayOf(SubjectRow row) {
-    return replays.computeIfAbsent(row.position(), _ -> new SubjectReplay(workspace, budgets.history()));
+    return replays.computeIfAbsent(
+        row.position(), _ -> new SubjectReplay(workspace, budgets.history()));
   }
 
   private RestoreItem itemOf(SubjectRow row, long timeMs) {

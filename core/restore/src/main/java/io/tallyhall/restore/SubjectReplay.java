@@ -3,20 +3,18 @@ package io.tallyhall.restore;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.tallyhall.ledger.subjects.PartyThresholds;
-import io.tallyhall.ledger.limits.Period;
-import io.tallyhall.api.Party;
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
-import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.Party;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.subjects.Destination;
+import io.tallyhall.ledger.subjects.PartyThresholds;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
 import java.util.ArrayList;
@@ -64,12 +62,12 @@ final class SubjectReplay {
   }
 
   /** The row in the end, and by source and period how much of each bill fitted. */
- record Result(SubjectRow row, Map<Bill, Long> fits, List<Alert> alerts) {}
+  record Result(SubjectRow row, Map<Bill, Long> fits, List<Alert> alerts) {}
 
   private record Step(long timeMs, Action action) {}
 
   private final String workspace;
-private final LimitHistory history;
+  private final LimitHistory history;
   private final List<Step> changes = new ArrayList<>();
   private final List<Step> refunds = new ArrayList<>();
   final List<Bill> bills = new ArrayList<>();
@@ -206,7 +204,9 @@ private final LimitHistory history;
       // The old cluster may have been lost before it could send them.
       var period = new Period(bill.budget.period.startMs(), in.period().endMs());
       LimitSet knowing = result.row.isReadableBy(limits) ? limits : history.latest();
-      result.alerts.addAll(new PartyThresholds(workspace, party, knowing, in.limit(), period).crossedBy(amount, result.row, endedAtMs));
+      result.alerts.addAll(
+          new PartyThresholds(workspace, party, knowing, in.limit(), period)
+              .crossedBy(amount, result.row, endedAtMs));
     }
   }
 

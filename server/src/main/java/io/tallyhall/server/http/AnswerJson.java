@@ -1,7 +1,5 @@
 package io.tallyhall.server.http;
 
-import io.tallyhall.api.PaidBy;
-import java.util.Map;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -10,6 +8,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedPage;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.PlanList;
 import io.tallyhall.api.PlanView;
@@ -18,6 +17,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceView;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the fields of an answer into a JSON object that the caller has opened. */
@@ -94,7 +94,7 @@ final class AnswerJson {
         if (found.refund() != null) {
           amounts("refunded", found.refund().amounts());
           instant("refunded_at", found.refund().decidedAtMs());
- returned(found.refund());
+          returned(found.refund());
         }
         party(found.party().subject(), found.party().member());
         if (found.limit() != null) {

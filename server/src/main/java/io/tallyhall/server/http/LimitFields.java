@@ -27,7 +27,8 @@ final class LimitFields {
           "sliding",
           "soft",
           "rollover",
-          "alert_at", "alert_below");
+          "alert_at",
+          "alert_below");
 
   private LimitFields() {}
 
@@ -54,17 +55,18 @@ final class LimitFields {
             ? TextForms.parseTime("anchor", body.text("anchor"))
             : null;
     String defaultZone = anchor == null ? "UTC" : LimitSpec.zoneOf(period, anchor);
-    LimitSpec spec = new LimitSpec(
-            body.has("meter") ? body.text("meter") : name,
-            period,
-            body.has("time_zone") ? body.text("time_zone") : defaultZone,
-            anchor == null ? null : anchor.toInstant().toEpochMilli(),
-            body.has("per") ? body.choice("per", TextForms.LEVELS) : Per.WORKSPACE)
-        .withEvery(body.has("every") ? body.whole("every") : 1)
-        .withSliding(body.flag("sliding"))
-        .withSoft(body.flag("soft"))
-        .withRollover(body.has("rollover") ? body.whole("rollover") : 0)
-        .withAlertAt(body.has("alert_at") ? body.wholes("alert_at") : new long[0]);
- return body.has("alert_below") ? spec.withAlertBelow(body.whole("alert_below")) : spec;
+    LimitSpec spec =
+        new LimitSpec(
+                body.has("meter") ? body.text("meter") : name,
+                period,
+                body.has("time_zone") ? body.text("time_zone") : defaultZone,
+                anchor == null ? null : anchor.toInstant().toEpochMilli(),
+                body.has("per") ? body.choice("per", TextForms.LEVELS) : Per.WORKSPACE)
+            .withEvery(body.has("every") ? body.whole("every") : 1)
+            .withSliding(body.flag("sliding"))
+            .withSoft(body.flag("soft"))
+            .withRollover(body.has("rollover") ? body.whole("rollover") : 0)
+            .withAlertAt(body.has("alert_at") ? body.wholes("alert_at") : new long[0]);
+    return body.has("alert_below") ? spec.withAlertBelow(body.whole("alert_below")) : spec;
   }
 }

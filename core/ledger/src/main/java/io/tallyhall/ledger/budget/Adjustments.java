@@ -1,10 +1,10 @@
 package io.tallyhall.ledger.budget;
 
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a period's limit is made of, beside its size and its grants.
@@ -52,11 +52,17 @@ public record Adjustments(long takenOver, long refunded, Credits credits, @Nulla
 
   void write(ByteWriter out) {
     credits.write(out.varint(takenOver | (paidBy == null ? 0 : PAYERS_FOLLOW)).varint(refunded));
-    if (paidBy != null) { paidBy.write(out); }
+    if (paidBy != null) {
+      paidBy.write(out);
+    }
   }
 
   static Adjustments read(ByteReader in) {
     long head = in.varint();
-    return new Adjustments(head & ~PAYERS_FOLLOW, in.varint(), Credits.read(in), (head & PAYERS_FOLLOW) == 0 ? null : PaidBy.read(in));
+    return new Adjustments(
+        head & ~PAYERS_FOLLOW,
+        in.varint(),
+        Credits.read(in),
+        (head & PAYERS_FOLLOW) == 0 ? null : PaidBy.read(in));
   }
 }

@@ -50,13 +50,14 @@ public record AlertWatch(
       @Nullable List<Integer> listAtEnd,
       long denialRearmings,
       Denied denied,
-      @Nullable Uncounted uncounted, long toldBalance) {
+      @Nullable Uncounted uncounted,
+      long toldBalance) {
     private static final History NONE = new History(0, false, null, 0, Denied.NONE, null, 0);
 
     private static final int HANDED_ON = 1;
     private static final int DENIED_FOLLOWS = 2;
     private static final int UNCOUNTED_FOLLOWS = 4;
- private static final int BALANCE_FOLLOWS = 8;
+    private static final int BALANCE_FOLLOWS = 8;
 
     private void write(ByteWriter out) {
       boolean hasDenied = !denied.equals(Denied.NONE);
@@ -64,7 +65,8 @@ public record AlertWatch(
           .u8(
               (handedOn ? HANDED_ON : 0)
                   | (hasDenied ? DENIED_FOLLOWS : 0)
-                  | (uncounted == null ? 0 : UNCOUNTED_FOLLOWS) | (toldBalance == 0 ? 0 : BALANCE_FOLLOWS))
+                  | (uncounted == null ? 0 : UNCOUNTED_FOLLOWS)
+                  | (toldBalance == 0 ? 0 : BALANCE_FOLLOWS))
           .optional(listAtEnd, (list, to) -> to.list(list, (percent, it) -> it.varint(percent)))
           .varint(denialRearmings);
       if (hasDenied) {
@@ -74,9 +76,11 @@ public record AlertWatch(
         out.varint(uncounted.version)
             .varint(uncounted.cap)
             .list(uncounted.percentages, (percent, it) -> it.varint(percent));
-}
-if (toldBalance != 0) { out.fixed64(toldBalance); }
-}
+      }
+      if (toldBalance != 0) {
+        out.fixed64(toldBalance);
+      }
+    }
 
     private static History read(ByteReader in) {
       long takenOver = in.varint();
@@ -94,7 +98,8 @@ if (toldBalance != 0) { out.fixed64(toldBalance); }
               : new Uncounted(
                   in.varint(),
                   in.varint(),
-                  in.list(from -> from.upTo(LimitExtras.HIGHEST_PERCENT))), (flags & BALANCE_FOLLOWS) == 0 ? 0 : in.fixed64());
+                  in.list(from -> from.upTo(LimitExtras.HIGHEST_PERCENT))),
+          (flags & BALANCE_FOLLOWS) == 0 ? 0 : in.fixed64());
     }
   }
 
@@ -137,7 +142,8 @@ if (toldBalance != 0) { out.fixed64(toldBalance); }
             listAtEnd,
             history.denialRearmings,
             history.denied,
-            history.uncounted, history.toldBalance));
+            history.uncounted,
+            history.toldBalance));
   }
 
   public AlertWatch handedOn() {
@@ -148,7 +154,8 @@ if (toldBalance != 0) { out.fixed64(toldBalance); }
             history.listAtEnd,
             history.denialRearmings,
             history.denied,
-            history.uncounted, history.toldBalance));
+            history.uncounted,
+            history.toldBalance));
   }
 
   /** Goes on from what was said of the same period under the limit that this one replaces. */
@@ -166,7 +173,9 @@ if (toldBalance != 0) { out.fixed64(toldBalance); }
             false,
             null,
             Math.max(history.denialRearmings, old.history.denialRearmings),
-            new Denied(old.history.denied.toldStage, history.denied.seen), null, old.history.toldBalance));
+            new Denied(old.history.denied.toldStage, history.denied.seen),
+            null,
+            old.history.toldBalance));
   }
 
   public AlertWatch with(Denied denied) {
@@ -177,7 +186,8 @@ if (toldBalance != 0) { out.fixed64(toldBalance); }
             history.listAtEnd,
             history.denialRearmings,
             denied,
-            history.uncounted, history.toldBalance));
+            history.uncounted,
+            history.toldBalance));
   }
 
   public AlertWatch with(@Nullable Uncounted raise) {
@@ -187,11 +197,21 @@ if (toldBalance != 0) { out.fixed64(toldBalance); }
             history.handedOn,
             history.listAtEnd,
             history.denialRearmings,
-            history.denied, raise, history.toldBalance));
+            history.denied,
+            raise,
+            history.toldBalance));
   }
 
   public AlertWatch withToldBalance(long told) {
-    return with(new History(history.takenOver, history.handedOn, history.listAtEnd, history.denialRearmings, history.denied, history.uncounted, told));
+    return with(
+        new History(
+            history.takenOver,
+            history.handedOn,
+            history.listAtEnd,
+            history.denialRearmings,
+            history.denied,
+            history.uncounted,
+            told));
   }
 
   private AlertWatch with(History other) {
@@ -258,7 +278,8 @@ if (toldBalance != 0) { out.fixed64(toldBalance); }
             history.listAtEnd,
             history.denialRearmings + apart,
             history.denied,
-            history.uncounted, history.toldBalance));
+            history.uncounted,
+            history.toldBalance));
   }
 
   void write(ByteWriter out) {

@@ -45,7 +45,8 @@ public final class UsageRows {
     Limit limit = account.limitSet().limit(budget.limit());
     boolean isEmpty =
         standing(account, budget, sum).work() + sum.refunded().amount() == 0
-            && sum.openHolds() == 0 && account.peek(budget).pool().adjustments().paidBy() == null;
+            && sum.openHolds() == 0
+            && account.peek(budget).pool().adjustments().paidBy() == null;
     return isEmpty && !limit.isLiveIn(account.peek(budget).period())
         ? null
         : evenIfEmpty(account, budget, sum, closed, nowMs);
@@ -62,7 +63,7 @@ public final class UsageRows {
     LimitKind kind = LimitKind.ofOneCounter(limit.spec());
     // Home knows such holds as of the same instant as the work that they became.
     boolean sliding = kind.windowMs() > 0;
-boolean isFinal = closed && !account.wallets().keepsOpen(limit.id(), pool);
+    boolean isFinal = closed && !account.wallets().keepsOpen(limit.id(), pool);
     return new LimitUsage(
         limit.name(),
         limit.spec().meter(),
@@ -78,8 +79,9 @@ boolean isFinal = closed && !account.wallets().keepsOpen(limit.id(), pool);
         falling(pool, standing),
         refunded,
         sliding ? SlidingLimit.asRead(account, pool.pool().window(), kind.windowMs(), nowMs) : null,
-        kind.isSoft(), isFinal ? pool.pool().adjustments().paidBy() : null);
-}
+        kind.isSoft(),
+        isFinal ? pool.pool().adjustments().paidBy() : null);
+  }
 
   /** As it stood with that limit and that much work. What was held then is not known. */
   public static LimitUsage before(
@@ -101,7 +103,7 @@ boolean isFinal = closed && !account.wallets().keepsOpen(limit.id(), pool);
         0,
         sum.refunded().amount(),
         null,
-        limit.spec().soft());
+        home.kind(limit.id()).isSoft());
   }
 
   /** Beside a wallet's cut, a live grant still has its room. */

@@ -312,7 +312,7 @@ public final class WalletKeeper {
     tally.aboveItsSize = statement.aboveItsSize();
     if (reading.isFinal()) {
       pool.dropTally();
-pool.setPool(pool.pool().with(pool.pool().adjustments().withPayers(statement.paidBy())));
+      pool.setPool(pool.pool().with(pool.pool().adjustments().withPayers(statement.paidBy())));
     } else if (!statement.period().equals(wallet.outlook().current())) {
       tally.stage = Tally.Stage.CLOSED;
     } else if (wallet.needsEachCall()) {

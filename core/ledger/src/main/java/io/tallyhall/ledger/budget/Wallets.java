@@ -2,13 +2,13 @@ package io.tallyhall.ledger.budget;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.ledger.wallet.Outlook;
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.WalletMark;
 import io.tallyhall.ledger.wallet.Balance;
+import io.tallyhall.ledger.wallet.Outlook;
 import io.tallyhall.ledger.wallet.Wallet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -232,7 +232,8 @@ public record Wallets(Account account) {
   /** If not, a period of that limit that nobody has opened changes nothing in its open wallet. */
   public boolean needsIdlePeriods(Limit live) {
     Outlook outlook = wallet(live.id()).outlook();
-    return (live.size() > 0 && outlook.rollsOverBelow(live.spec().extras().rollover())) || outlook.hasCreditToTellOf();
+    return (live.size() > 0 && outlook.rollsOverBelow(live.spec().extras().rollover()))
+        || outlook.hasCreditToTellOf();
   }
 
   boolean isInOpenSpan(int limit, Allotment pool, long keyMs) {

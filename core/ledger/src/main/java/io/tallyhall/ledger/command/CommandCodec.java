@@ -48,7 +48,8 @@ public final class CommandCodec {
           SETTLE ->
           LimitCommandCodec.read(tag, at, in);
       case ROUND, JUDGE, COPY, OWE, EXPECT, GIVE, RECEIVE -> EscrowCommandCodec.read(tag, at, in);
-      case BIND, UNPIN, UNPIN_ENDED, TIDY, FORGET_PARTY_ALERT, OVERRIDE -> SubjectCommandCodec.read(tag, at, in);
+      case BIND, UNPIN, UNPIN_ENDED, TIDY, FORGET_PARTY_ALERT, OVERRIDE ->
+          SubjectCommandCodec.read(tag, at, in);
       case CHANGE_WORKSPACE -> WorkspaceCommand.read(at, in);
       case CHANGE_PLAN -> new PlanCommand.Asked(PlanChange.read(in));
       case PUT_PLAN_OMITTING -> new PlanCommand.Asked(PlanChange.readOmitting(in));

@@ -133,7 +133,13 @@ public sealed interface KeyRecord extends KeyState {
    *     log may lack; from cluster format 7
    * @param returned null before cluster format 8
    */
-  record Refund(long decidedAtMs, long keyDecidedAtMs, Cost cost, boolean whole, boolean isNamedByItsKey, @Nullable ReturnedRoom returned)
+  record Refund(
+      long decidedAtMs,
+      long keyDecidedAtMs,
+      Cost cost,
+      boolean whole,
+      boolean isNamedByItsKey,
+      @Nullable ReturnedRoom returned)
       implements KeyRecord {
     public static Position positionOf(Position key, long keyDecidedAtMs) {
       return EndedHold.positionOf(key, keyDecidedAtMs, 0);

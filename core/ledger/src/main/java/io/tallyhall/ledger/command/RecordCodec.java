@@ -55,7 +55,7 @@ public final class RecordCodec {
   // The flags of a refund.
   static final int WHOLE_REFUND = 1;
   static final int NAMED_BY_KEY = 2;
- private static final int ROOM_FOLLOWS = 4;
+  private static final int ROOM_FOLLOWS = 4;
 
   /** The flags of a {@link #REPORTED} commit. */
   private static final int GROWN = 1;
@@ -96,8 +96,12 @@ public final class RecordCodec {
       case KeyRecord.Refund refund -> {
         refund.cost().write(out.u8(REFUND).varint(refund.keyDecidedAtMs()));
         ReturnedRoom returned = refund.returned();
-out.u8(refundFlags(refund.whole(), refund.isNamedByItsKey()) | (returned == null ? 0 : ROOM_FOLLOWS));
-if (returned != null) { returned.write(out); }
+        out.u8(
+            refundFlags(refund.whole(), refund.isNamedByItsKey())
+                | (returned == null ? 0 : ROOM_FOLLOWS));
+        if (returned != null) {
+          returned.write(out);
+        }
       }
       case LimitChange made -> {
         made.change().write(out.u8(LIMIT_CHANGE));
@@ -146,8 +150,13 @@ if (returned != null) { returned.write(out); }
     long keyDecidedAtMs = in.varint();
     Cost cost = Cost.read(in);
     int flags = in.upTo(WHOLE_REFUND | NAMED_BY_KEY | ROOM_FOLLOWS);
- return new KeyRecord.Refund(
-        endedAtMs, keyDecidedAtMs, cost, (flags & WHOLE_REFUND) != 0, (flags & NAMED_BY_KEY) != 0, (flags & ROOM_FOLLOWS) == 0 ? null : ReturnedRoom.read(in));
+    return new KeyRecord.Refund(
+        endedAtMs,
+        keyDecidedAtMs,
+        cost,
+        (flags & WHOLE_REFUND) != 0,
+        (flags & NAMED_BY_KEY) != 0,
+        (flags & ROOM_FOLLOWS) == 0 ? null : ReturnedRoom.read(in));
   }
 
   private static void writeCommit(Committed made, long endedAtMs, ByteWriter out) {

@@ -255,8 +255,10 @@ public sealed interface RestoreItem {
     SUBJECT,
     PLAN,
     ALERTS,
-    ACCOUNT_PIECE, PURGED_PERIODS, PARTY_ALERT
-}
+    ACCOUNT_PIECE,
+    PURGED_PERIODS,
+    PARTY_ALERT
+  }
 
   default void write(ByteWriter out) {
     switch (this) {
@@ -298,7 +300,7 @@ public sealed interface RestoreItem {
         item.span.write(out);
       }
       case OfPartyAlert item -> item.alert.write(out.u8(Kind.PARTY_ALERT.ordinal()));
- case OfLostKeys item -> item.keys.write(out.u8(Kind.LOST_KEYS.ordinal()));
+      case OfLostKeys item -> item.keys.write(out.u8(Kind.LOST_KEYS.ordinal()));
     }
   }
 
@@ -326,7 +328,7 @@ public sealed interface RestoreItem {
       case ALERTS -> new OfAlerts(in.string(), Alerts.read(() -> in));
       case PURGED_PERIODS -> new OfPurgedPeriods(Position.read(in), PurgedSpan.read(in));
       case PARTY_ALERT -> new OfPartyAlert(Alert.read(in));
- case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));
+      case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));
     };
   }
 

@@ -25,9 +25,9 @@ public sealed interface SubjectCommand extends Command.OfSubjects {
   record Tidy(Position position) implements SubjectCommand {}
 
   /** That alert of a party was taken, or is given up. From cluster format 8. */
- record ForgetAlert(Position position) implements SubjectCommand {}
+  record ForgetAlert(Position position) implements SubjectCommand {}
 
- /** Sets or ends an override of the limit with that id, from the period that starts then. */
+  /** Sets or ends an override of the limit with that id, from the period that starts then. */
   record Resize(Position position, SetOverride request, int limit, long periodStartMs)
       implements SubjectCommand {}
 }

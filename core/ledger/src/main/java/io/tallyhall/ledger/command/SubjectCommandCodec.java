@@ -21,8 +21,9 @@ final class SubjectCommandCodec {
           CommandCodec.start(Tag.BIND, at, out).varint(offset).varint(untilMs);
       case SubjectCommand.Unpin(Position at) -> CommandCodec.start(Tag.UNPIN, at, out);
       case SubjectCommand.UnpinEnded(Position at) -> CommandCodec.start(Tag.UNPIN_ENDED, at, out);
-      case SubjectCommand.ForgetAlert(Position at) -> CommandCodec.start(Tag.FORGET_PARTY_ALERT, at, out);
- case SubjectCommand.Tidy(Position at) -> CommandCodec.start(Tag.TIDY, at, out);
+      case SubjectCommand.ForgetAlert(Position at) ->
+          CommandCodec.start(Tag.FORGET_PARTY_ALERT, at, out);
+      case SubjectCommand.Tidy(Position at) -> CommandCodec.start(Tag.TIDY, at, out);
       case SubjectCommand.Resize(Position at, SetOverride request, int limit, long startMs) -> {
         request
             .party()
@@ -39,7 +40,7 @@ final class SubjectCommandCodec {
       case UNPIN -> new SubjectCommand.Unpin(at);
       case UNPIN_ENDED -> new SubjectCommand.UnpinEnded(at);
       case FORGET_PARTY_ALERT -> new SubjectCommand.ForgetAlert(at);
- case TIDY -> new SubjectCommand.Tidy(at);
+      case TIDY -> new SubjectCommand.Tidy(at);
       case OVERRIDE ->
           new SubjectCommand.Resize(
               at,

@@ -292,8 +292,8 @@ public record Limit(
   }
 
   /** Of the whole workspace, which its home watches. */
- public boolean hasAlerts() {
- return spec.isPooled() && spec.extras().hasAlerts();
+  public boolean hasAlerts() {
+    return spec.isPooled() && spec.extras().hasAlerts();
   }
 
   /** What a PUT would have to give to make it. */

@@ -47,7 +47,10 @@ final class AccountRules {
     if (before != null && isAChange(command) && ledger.changeAllowance().isSpentBy(before)) {
       return Outcome.Plain.SHORT;
     }
-    if (before != null && isAChange(command) && ledger.usesFormat8() && before.wallets().lackReceipts()) {
+    if (before != null
+        && isAChange(command)
+        && ledger.usesFormat8()
+        && before.wallets().lackReceipts()) {
       // Only such a command ends credit or a period, or folds a span.
       accounts.edit(before).wallets().beginReceipts();
     }

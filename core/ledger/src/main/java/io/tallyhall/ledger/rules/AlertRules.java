@@ -1,9 +1,9 @@
 package io.tallyhall.ledger.rules;
 
-import io.tallyhall.api.Party;
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -72,7 +72,8 @@ public class AlertRules {
   /** Before that limit is put. A period is judged by the list that stood at its end. */
   static void keepListsOfEndedPeriods(Account home, Limit put, long nowMs) {
     Limit before = home.limitSet().find(put.name(), put.spec());
-    if (before != null && !before.spec().extras().watchedAt().equals(put.spec().extras().watchedAt())) {
+    if (before != null
+        && !before.spec().extras().watchedAt().equals(put.spec().extras().watchedAt())) {
       replace(
           home,
           home.alerts().watches().stream()
@@ -113,7 +114,8 @@ public class AlertRules {
 
   /** A new one, if there is none. */
   static AlertWatch watchOf(Account home, Budget budget) {
-    return Objects.requireNonNullElseGet(home.alerts().watchOf(budget.limit(), home.peek(budget)), () -> newWatch(home, budget));
+    return Objects.requireNonNullElseGet(
+        home.alerts().watchOf(budget.limit(), home.peek(budget)), () -> newWatch(home, budget));
   }
 
   /** It knows of a low balance that is told already, since the watch which told it will go. */
@@ -122,7 +124,8 @@ public class AlertRules {
     Limit limit = home.limitSet().limit(budget.limit());
     var balance = new LowBalance(home, limit, pool);
     long mark = limit.spec().extras().lowBalance() == 0 ? 0 : LowBalance.markOf(balance.id());
-    return AlertWatch.of(budget, pool.period().endMs(), pool.pool().cap()).withToldBalance(mark != 0 && balance.isTold(mark) ? mark : 0);
+    return AlertWatch.of(budget, pool.period().endMs(), pool.pool().cap())
+        .withToldBalance(mark != 0 && balance.isTold(mark) ? mark : 0);
   }
 
   private static void replace(Account home, List<AlertWatch> watches) {
@@ -136,7 +139,10 @@ public class AlertRules {
         && (watch.cap() != withTakenOver(watch, share.pool().cap())
             || (!account.isShared()
                 && (share.period().endMs() <= ledger.timeMs()
-|| (watch.history().toldBalance() == 0 && new LowBalance(account, account.limitSet().limit(limit), share).mayBeLow(share.work())) || reached(
+                    || (watch.history().toldBalance() == 0
+                        && new LowBalance(account, account.limitSet().limit(limit), share)
+                            .mayBeLow(share.work()))
+                    || reached(
                             account.limitSet().limit(limit),
                             watch,
                             AlertGauge.percent(ledger, account, watch, share.work()))
@@ -274,7 +280,7 @@ public class AlertRules {
             ? before
             : tellThresholds(before, limit, row, percent, version);
     watch = tellDenial(watch, limit, row, percent, count.sum().denials());
-watch = tellBalance(watch, limit, row);
+    watch = tellBalance(watch, limit, row);
     if (!row.closed() || (row.remaining() > 0 && hasCreditToHandOn(limit, count.budget()))) {
       return watch;
     }
@@ -284,12 +290,15 @@ watch = tellBalance(watch, limit, row);
 
   private AlertWatch tellBalance(AlertWatch watch, Limit limit, LimitUsage row) {
     Allotment pool = home.peek(watch.budget());
-    if (limit.spec().extras().lowBalance() == 0 || !limit.live() || !pool.period().contains(nowMs)) {
+    if (limit.spec().extras().lowBalance() == 0
+        || !limit.live()
+        || !pool.period().contains(nowMs)) {
       return watch;
     }
     var balance = new LowBalance(home, limit, pool);
     long work = row.used() + row.overage();
-    boolean isLow = balance.mayBeLow(work) && balance.after(work) < limit.spec().extras().lowBalance();
+    boolean isLow =
+        balance.mayBeLow(work) && balance.after(work) < limit.spec().extras().lowBalance();
     if (!isLow && watch.history().toldBalance() == 0) {
       return watch;
     }
@@ -297,7 +306,16 @@ watch = tellBalance(watch, limit, row);
     long mark = LowBalance.markOf(id);
     boolean isTold = balance.isTold(mark);
     if (isLow && !isTold) {
-      raised.add(new Alert(id, Alert.Type.LOW_BALANCE, nowMs, home.name(), 0, row, Party.NONE, balance.after(work)));
+      raised.add(
+          new Alert(
+              id,
+              Alert.Type.LOW_BALANCE,
+              nowMs,
+              home.name(),
+              0,
+              row,
+              Party.NONE,
+              balance.after(work)));
     }
     return watch.withToldBalance(isLow || isTold ? mark : 0);
   }

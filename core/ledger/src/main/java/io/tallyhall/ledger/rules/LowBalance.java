@@ -23,7 +23,8 @@ record LowBalance(Account home, Limit limit, Allotment pool) {
 
   /** What is unspent. Holds do not count, also those of earlier periods. */
   long after(long work) {
-    return Math.max(0, home.wallets().capForWork(pool) + home.wallets().pledgedToOtherPeriods(limit) - work);
+    return Math.max(
+        0, home.wallets().capForWork(pool) + home.wallets().pledgedToOtherPeriods(limit) - work);
   }
 
   Position id() {

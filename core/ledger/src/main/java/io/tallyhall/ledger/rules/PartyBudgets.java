@@ -2,7 +2,6 @@ package io.tallyhall.ledger.rules;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.ledger.subjects.PartyThresholds;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.Position;
@@ -20,6 +19,7 @@ import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.ledger.state.PartyClaims;
 import io.tallyhall.ledger.state.WaitingCommits;
 import io.tallyhall.ledger.subjects.Destination;
+import io.tallyhall.ledger.subjects.PartyThresholds;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package io.tallyhall.ledger.rules;
 
-import io.tallyhall.ledger.command.ReturnedRoom;
 import io.tallyhall.api.Party;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Claim;
@@ -9,6 +8,7 @@ import io.tallyhall.ledger.command.Details;
 import io.tallyhall.ledger.command.KeyRecord;
 import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.command.PendingClaim;
+import io.tallyhall.ledger.command.ReturnedRoom;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -74,7 +74,8 @@ public final class Refunds {
         : Outcome.Plain.NO_PERIOD;
   }
 
-  static PendingClaim claimOf(LedgerState ledger, Account account, Command.Refund refund, long timeMs) {
+  static PendingClaim claimOf(
+      LedgerState ledger, Account account, Command.Refund refund, long timeMs) {
     List<Claim.Line> lines =
         refund.limits().stream()
             .map(limit -> new Claim.Line(limit, account.peek(limit, timeMs).period(), 0, 0))
@@ -89,7 +90,12 @@ public final class Refunds {
         refund.position(),
         new Claim(Claim.Kind.REFUND, timeMs, 0, lines, work, account.limitSet().hasWallets()),
         new KeyRecord.Refund(
-            timeMs, work.billedAtMs(), work.cost(), refund.whole(), refund.isNamedByItsKey(), ledger.usesFormat8() ? returned : null),
+            timeMs,
+            work.billedAtMs(),
+            work.cost(),
+            refund.whole(),
+            refund.isNamedByItsKey(),
+            ledger.usesFormat8() ? returned : null),
         refund.details());
   }
 

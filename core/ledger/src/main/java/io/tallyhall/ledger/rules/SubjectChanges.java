@@ -39,7 +39,7 @@ record SubjectChanges(LedgerState ledger) {
       }
       case SubjectCommand.UnpinEnded _ -> ledger.pinnedBindings().unpin(position, ledger);
       case SubjectCommand.ForgetAlert _ -> ledger.partyAlerts().forget(position);
- case SubjectCommand.Tidy _ -> {
+      case SubjectCommand.Tidy _ -> {
         SubjectRow row = ledger.subjects().get(position);
         if (row != null) {
           tidy(row);

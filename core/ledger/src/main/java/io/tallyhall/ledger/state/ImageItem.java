@@ -13,9 +13,10 @@ public enum ImageItem {
   PLAN,
   LATE_ROW,
   PURGED_PERIODS,
-  HISTORY_WITH_PARTS, PARTY_ALERT;
+  HISTORY_WITH_PARTS,
+  PARTY_ALERT;
 
- public LedgerPart<?> partOf(LedgerState ledger) {
+  public LedgerPart<?> partOf(LedgerState ledger) {
     return switch (this) {
       case ACCOUNT -> ledger.accounts();
       case HOLD, WAITING_COMMIT -> ledger.holds();
@@ -25,7 +26,7 @@ public enum ImageItem {
       case HISTORY, HISTORY_WITH_PARTS -> ledger.histories();
       case SUBJECT -> ledger.subjects();
       case PARTY_ALERT -> ledger.partyAlerts();
- case PINNED_BINDING -> ledger.pinnedBindings();
+      case PINNED_BINDING -> ledger.pinnedBindings();
     };
   }
 }

@@ -28,7 +28,7 @@ public final class LedgerState {
   private final PinnedBindings pinnedBindings;
   private final Histories histories;
   private final PartyAlerts partyAlerts;
- private final Plans plans;
+  private final Plans plans;
   private final LossMark lossMark;
   private final PurgedPeriods purgedPeriods;
 
@@ -62,7 +62,8 @@ public final class LedgerState {
         new Claims(),
         new Subjects(),
         new PinnedBindings(),
-        new PartyAlerts(), new Histories(),
+        new PartyAlerts(),
+        new Histories(),
         new Plans(),
         new LossMark(),
         new PurgedPeriods());
@@ -77,7 +78,9 @@ public final class LedgerState {
       Claims claims,
       Subjects subjects,
       PinnedBindings pinnedBindings,
-      PartyAlerts partyAlerts, Histories histories, Plans plans,
+      PartyAlerts partyAlerts,
+      Histories histories,
+      Plans plans,
       LossMark lossMark,
       PurgedPeriods purgedPeriods) {
     this.bounds = bounds;
@@ -89,7 +92,7 @@ public final class LedgerState {
     this.subjects = subjects;
     this.pinnedBindings = pinnedBindings;
     this.partyAlerts = partyAlerts;
-this.histories = histories;
+    this.histories = histories;
     this.plans = plans;
     this.lossMark = lossMark;
     this.purgedPeriods = purgedPeriods;
@@ -129,9 +132,11 @@ this.histories = histories;
     return pinnedBindings;
   }
 
-  public PartyAlerts partyAlerts() { return partyAlerts; }
+  public PartyAlerts partyAlerts() {
+    return partyAlerts;
+  }
 
- public Plans plans() {
+  public Plans plans() {
     return plans;
   }
 
@@ -163,7 +168,15 @@ this.histories = histories;
   /** In the order of an image. */
   public List<LedgerPart<?>> parts() {
     return List.of(
-        accounts, holds, claims, subjects, pinnedBindings, histories, plans, purgedPeriods, partyAlerts);
+        accounts,
+        holds,
+        claims,
+        subjects,
+        pinnedBindings,
+        histories,
+        plans,
+        purgedPeriods,
+        partyAlerts);
   }
 
   public RecordSink records() {
@@ -182,7 +195,8 @@ this.histories = histories;
     return accounts.heapBytes()
         + claims.heapBytes()
         + histories.heapBytes()
-        + plans.heapBytes() + partyAlerts.heapBytes()
+        + plans.heapBytes()
+        + partyAlerts.heapBytes()
         + tableBytes();
   }
 
@@ -305,7 +319,8 @@ this.histories = histories;
               claims.cut(this, child, next),
               subjects.cut(this, child, next),
               pinnedBindings.cut(this, child, next),
-              partyAlerts.cut(this, child, next), histories.cut(this, child, next),
+              partyAlerts.cut(this, child, next),
+              histories.cut(this, child, next),
               plans.cut(this, child, next),
               lossMark.copy(),
               purgedPeriods.cut(this, child, next));

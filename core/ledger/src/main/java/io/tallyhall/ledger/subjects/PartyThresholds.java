@@ -19,7 +19,8 @@ import java.util.concurrent.TimeUnit;
  *
  * @param period it must have its true end
  */
-public record PartyThresholds(String workspace, Party party, LimitSet limitSet, Limit limit, Period period) {
+public record PartyThresholds(
+    String workspace, Party party, LimitSet limitSet, Limit limit, Period period) {
   /** Once the row has counted that work. */
   public List<Alert> crossedBy(long work, SubjectRow row, long nowMs) {
     long size = row.size(limit, period.endMs());
@@ -31,7 +32,16 @@ public record PartyThresholds(String workspace, Party party, LimitSet limitSet, 
         repaid.repay(limitSet, Undecided.NOTHING);
         LimitUsage usage = repaid.usage(limit, period, nowMs, Undecided.NOTHING);
         Position id = idOf(row, size, usage.used() + usage.overage() - after, percent);
-        alerts.add(new Alert(id, Alert.Type.THRESHOLD, nowMs, workspace, percent, usage, party.upTo(limit.spec().per()), 0));
+        alerts.add(
+            new Alert(
+                id,
+                Alert.Type.THRESHOLD,
+                nowMs,
+                workspace,
+                percent,
+                usage,
+                party.upTo(limit.spec().per()),
+                0));
       }
     }
     return alerts;
@@ -55,6 +65,7 @@ public record PartyThresholds(String workspace, Party party, LimitSet limitSet, 
             refunded,
             percent);
     Position beside = row.position();
-    return new Position(beside.workspace(), beside.keyHigh(), Position.of(workspace, cause.toString()).keyLow());
+    return new Position(
+        beside.workspace(), beside.keyHigh(), Position.of(workspace, cause.toString()).keyLow());
   }
 }

@@ -117,7 +117,7 @@ record Counting(WalletState state, long nextSpan) {
     freed.forEach(span::giveBack);
     lost.forEach(span::giveBack);
     span.addPaid(-forgotten);
-span.period.receipt.foldedCredit -= forgotten;
+    span.period.receipt.foldedCredit -= forgotten;
     if (expired > 0) {
       Source room = state.refundedRoom(span.period);
       room.resize(room.amount + expired);

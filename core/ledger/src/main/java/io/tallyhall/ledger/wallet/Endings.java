@@ -26,7 +26,7 @@ record Endings(WalletState state, long nextSpan) {
         if (period.isCurrent()) {
           period.size.rollsUpTo = period.rollover;
           state.leaveCurrent(nextSpan);
- new Receipts(state).noteEnd(period);
+          new Receipts(state).noteEnd(period);
           period.size.rollsAtMost =
               period.size.rolled + Math.max(0, period.rollover - state.rolledOver());
         }

@@ -36,7 +36,7 @@ record Folding(WalletState state) {
         period.totals.leaveOut(span);
         // A raise can still give a live grant back.
         span.parts.only(Source::isLive).forEach(folded.parts::add);
-span.parts.only(it -> !it.isLive()).forEach(period.receipt::fold);
+        span.parts.only(it -> !it.isLive()).forEach(period.receipt::fold);
       }
       unreachable.clear();
       spans.addFirst(folded);
@@ -72,7 +72,7 @@ span.parts.only(it -> !it.isLive()).forEach(period.receipt::fold);
       }
     }
     if (!dropped.isEmpty()) {
- new Receipts(state).forget(dropped);
+      new Receipts(state).forget(dropped);
       state.sources.removeIf(dropped::contains);
       state.periods.forEach(period -> period.reach.sources().removeIf(dropped::contains));
     }

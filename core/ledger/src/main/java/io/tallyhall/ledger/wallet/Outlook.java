@@ -1,9 +1,9 @@
 package io.tallyhall.ledger.wallet;
 
-import java.util.Comparator;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.limits.CounterKey;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +118,8 @@ public final class Outlook {
   /** Whether only one period's own size pays, in one span. A budget can count that alone. */
   public boolean hasOnlyASize() {
     return state.periods.stream().allMatch(Outlook::isPlain)
-        && granted() == 0 && !new Receipts(state).haveAnUntoldExpiry()
+        && granted() == 0
+        && !new Receipts(state).haveAnUntoldExpiry()
         && live().noneMatch(source -> source.isCredit() && source.left > 0);
   }
 
@@ -154,7 +155,10 @@ public final class Outlook {
     PeriodSpending current = state.current();
     return current == null
         ? 0
-        : state.pledges(state.holdingSpans().filter(it -> !it.period.isCurrent())).only(current::maySpend).sum();
+        : state
+            .pledges(state.holdingSpans().filter(it -> !it.period.isCurrent()))
+            .only(current::maySpend)
+            .sum();
   }
 
   public long knownGrants() {

@@ -32,7 +32,7 @@ final class PeriodSpending {
   final Parts reach = new Parts();
 
   Stage stage = Stage.REPLACED;
- Receipt receipt = new Receipt();
+  Receipt receipt = new Receipt();
 
   /** A limit and its successor spend the same size. */
   Source size;

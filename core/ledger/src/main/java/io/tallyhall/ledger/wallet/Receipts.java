@@ -75,9 +75,13 @@ record Receipts(WalletState state) {
     }
     Receipt receipt = period.receipt;
     long used = period.totals.used;
-    long credit = Math.clamp(receipt.foldedCredit + paid(period, Source::standsForBoughtCredit), 0, used);
+    long credit =
+        Math.clamp(receipt.foldedCredit + paid(period, Source::standsForBoughtCredit), 0, used);
     long grants =
-        Math.clamp(receipt.foldedGrants + paid(period, it -> it.kind == Source.Kind.PLAIN_GRANT), 0, used - credit);
+        Math.clamp(
+            receipt.foldedGrants + paid(period, it -> it.kind == Source.Kind.PLAIN_GRANT),
+            0,
+            used - credit);
     long expired = 0;
     if (receipt.expiriesAfterMs != Receipt.NO_EXPIRIES) {
       // A refund gives expired credit back as room, and what is spent of that was not lost.
@@ -89,7 +93,12 @@ record Receipts(WalletState state) {
       expired = Math.max(0, expired(receipt, period.key.periodEndMs()) - spentAgain);
     }
     var paidBy =
-        new PaidBy(used - credit - grants, grants, credit, expired, Math.clamp(receipt.creditLeft, 0, Rules.MAX_AMOUNT));
+        new PaidBy(
+            used - credit - grants,
+            grants,
+            credit,
+            expired,
+            Math.clamp(receipt.creditLeft, 0, Rules.MAX_AMOUNT));
     return paidBy.isOnlyTheSize() ? null : paidBy;
   }
 

@@ -1,8 +1,8 @@
 package io.tallyhall.ledger.wallet;
 
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.api.PaidBy;
 import io.tallyhall.ledger.limits.CounterKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one period's budget takes from its wallet.
@@ -20,4 +20,5 @@ public record Statement(
     long debt,
     long refunded,
     long keptForHolds,
-    long aboveItsSize, @Nullable PaidBy paidBy) {}
+    long aboveItsSize,
+    @Nullable PaidBy paidBy) {}

@@ -229,7 +229,8 @@ public final class Wallet {
         spending.debt(),
         spending.refunded,
         kept,
-        Math.max(0, -spending.size.left), new Receipts(state).of(spending));
+        Math.max(0, -spending.size.left),
+        new Receipts(state).of(spending));
   }
 
   private Reading reading(PeriodSpending spending) {

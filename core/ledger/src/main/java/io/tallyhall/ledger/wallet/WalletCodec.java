@@ -23,7 +23,11 @@ final class WalletCodec {
   }
 
   static void write(WalletState state, Supplier<ByteWriter> pieces) {
-    pieces.get().varint(state.lastSerial | (state.nextReceipt == null ? 0 : RECEIPTS_FOLLOW)).varint(state.spanNumber).varint(state.sources.size());
+    pieces
+        .get()
+        .varint(state.lastSerial | (state.nextReceipt == null ? 0 : RECEIPTS_FOLLOW))
+        .varint(state.spanNumber)
+        .varint(state.sources.size());
     state.sources.forEach(source -> writeSource(source, pieces.get()));
     pieces.get().varint(state.periods.size());
     state.periods.forEach(period -> writePeriod(period, pieces));
@@ -37,7 +41,7 @@ final class WalletCodec {
     ByteReader in = pieces.get();
     WalletState state = new WalletState();
     long head = in.varint();
-state.lastSerial = head & ~RECEIPTS_FOLLOW;
+    state.lastSerial = head & ~RECEIPTS_FOLLOW;
     state.spanNumber = in.varint();
     readEach(in, piece -> state.sources.add(readSource(piece)));
     state.sources.sort(null);

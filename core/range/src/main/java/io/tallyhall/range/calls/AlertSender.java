@@ -70,7 +70,10 @@ final class AlertSender {
   void afterSplit() {
     resendAtMs
         .keySet()
-        .removeIf(id -> !term.pipeline().owns(id.firstOfWorkspace()) && term.ledger().partyAlerts().get(id) == null);
+        .removeIf(
+            id ->
+                !term.pipeline().owns(id.firstOfWorkspace())
+                    && term.ledger().partyAlerts().get(id) == null);
   }
 
   /** While it waited, it may have been dropped, or have passed to another leader. */
@@ -94,7 +97,8 @@ final class AlertSender {
       long nowMs = term.time().nowMs();
       resendAtMs.replace(
           alert.id(),
-          nowMs + Math.clamp((nowMs - alert.raisedAtMs()) / 2, SHORTEST_PAUSE_MS, LONGEST_PAUSE_MS));
+          nowMs
+              + Math.clamp((nowMs - alert.raisedAtMs()) / 2, SHORTEST_PAUSE_MS, LONGEST_PAUSE_MS));
     }
   }
 
@@ -109,9 +113,14 @@ final class AlertSender {
     ids.forEach(id -> resendAtMs.put(id, UNDER_WAY));
     if (first.party().isNone()) {
       term.pipeline()
-          .submit(new AlertCommand.Forget(first.position(), first.workspace(), ids), _ -> ids.forEach(resendAtMs::remove));
+          .submit(
+              new AlertCommand.Forget(first.position(), first.workspace(), ids),
+              _ -> ids.forEach(resendAtMs::remove));
     } else {
-      ids.forEach(id -> term.pipeline().submit(new SubjectCommand.ForgetAlert(id), _ -> resendAtMs.remove(id)));
+      ids.forEach(
+          id ->
+              term.pipeline()
+                  .submit(new SubjectCommand.ForgetAlert(id), _ -> resendAtMs.remove(id)));
     }
     term.pipeline().keepTicking();
   }

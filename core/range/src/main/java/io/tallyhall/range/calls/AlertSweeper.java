@@ -1,7 +1,6 @@
 package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Alert;
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
@@ -14,10 +13,8 @@ import io.tallyhall.range.leader.AlertLine;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.PeriodOpener;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -34,13 +31,12 @@ public final class AlertSweeper {
   private static final int LOOKS_A_TICK = 512;
 
   private static final int MOST_COMMANDS = 512;
-  
 
   private final LeaderTerm term;
   private final Accounts accounts;
   private final AlertLine line;
-private final AlertSender sender;
-private final PartyAlertSweeper ofParties;
+  private final AlertSender sender;
+  private final PartyAlertSweeper ofParties;
 
   /** The slots of the accounts whose look is being logged. */
   private final Set<Position> looking = new HashSet<>();
@@ -69,7 +65,7 @@ private final PartyAlertSweeper ofParties;
     looksLeft = LOOKS_A_TICK;
     accounts.scanAlertsDue(term.time().nowMs(), this::visit);
     boolean hasMore = ofParties.sweep();
-return line.giveTurns() || looksLeft <= 0 || hasMore;
+    return line.giveTurns() || looksLeft <= 0 || hasMore;
   }
 
   public void afterSplit() {
@@ -126,7 +122,8 @@ return line.giveTurns() || looksLeft <= 0 || hasMore;
       if (!sender.isDue(alert.id())) {
         continue;
       }
-      int most = sender.isRepeat(alert.id()) && lacksMemory ? MOST_UNSENT_WITHOUT_MEMORY : MOST_UNSENT;
+      int most =
+          sender.isRepeat(alert.id()) && lacksMemory ? MOST_UNSENT_WITHOUT_MEMORY : MOST_UNSENT;
       if (unsent.size() - i > most || sender.isTooOld(alert)) {
         dropped.add(alert);
       } else {

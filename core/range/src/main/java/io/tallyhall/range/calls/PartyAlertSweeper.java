@@ -45,7 +45,8 @@ final class PartyAlertSweeper {
         long most = lacksMemory && sender.isRepeat(id) ? MOST_BYTES_WITHOUT_MEMORY : MOST_BYTES;
         if (sender.isTooOld(alert)
             || (unsent.heapBytes() > most
-                && bytesByWorkspace.computeIfAbsent(id.workspace(), _ -> unsent.bytesOf(id)) > most)) {
+                && bytesByWorkspace.computeIfAbsent(id.workspace(), _ -> unsent.bytesOf(id))
+                    > most)) {
           sender.drop(List.of(alert));
         } else {
           sender.offer(alert);

@@ -2,7 +2,6 @@ package io.tallyhall.range.calls;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.ledger.command.ReturnedRoom;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
@@ -250,7 +249,7 @@ final class RefundAttempt extends KeyAttempt {
   private void answer(KeyRecord.Refund made, boolean replayed) {
     Account account = requireNonNull(account());
     Answer.Refunded refunded = Replies.refunded(made, account.limitSet(), replayed);
- Amounts amounts = refunded.amounts();
+    Amounts amounts = refunded.amounts();
     if (request.amounts().isEmpty()
         ? !made.whole()
         : !request.amounts().withoutZeros().equals(amounts)) {

@@ -30,9 +30,7 @@ final class RefundSearch extends KeyAttempt {
     if (stillOwned()) {
       var refund =
           (KeyRecord.Refund) KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
-      answer =
-          answer.with(
-              Replies.refunded(refund, limitSet(), false));
+      answer = answer.with(Replies.refunded(refund, limitSet(), false));
       propose(null);
     }
   }

@@ -1,9 +1,9 @@
 package io.tallyhall.range.reference;
 
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The life of one key, and the answer to each call on it. */
@@ -32,7 +32,7 @@ final class Job {
   private long total;
   private long shortfall;
   private long refunded;
-private final Map<String, Long> returned = new TreeMap<>();
+  private final Map<String, Long> returned = new TreeMap<>();
   private boolean wasRefundedWhole;
 
   Job(Limits limits) {

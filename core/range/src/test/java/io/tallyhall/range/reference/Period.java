@@ -1,12 +1,12 @@
 package io.tallyhall.range.reference;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +27,13 @@ final class Period {
   boolean hasEnded;
   boolean isFinal;
 
-  /** The credit that has expired since the period before it ended, if it ended as the current one. */
+  /**
+   * The credit that has expired since the period before it ended, if it ended as the current one.
+   */
   @Nullable List<Source> expiries;
 
   long creditExpired;
   long creditLeft;
-
 
   private final List<Source> credits;
 
@@ -219,7 +220,10 @@ final class Period {
   }
 
   private void note(Source source, long amount) {
-    if (expiries != null && source.isBought() && !source.isTakenBack && source.expiresAtMs > endMs) {
+    if (expiries != null
+        && source.isBought()
+        && !source.isTakenBack
+        && source.expiresAtMs > endMs) {
       creditLeft += amount;
     }
     if (reach != null) {

@@ -21,7 +21,7 @@ final class PlainWallet {
   private Source rollover = newBalance();
   private @Nullable Period current;
   private int spansMade;
- private List<Source> untoldExpiries = new ArrayList<>();
+  private List<Source> untoldExpiries = new ArrayList<>();
 
   Span openSpan() {
     return requireNonNull(current).spans.getLast();
@@ -99,7 +99,7 @@ final class PlainWallet {
       if (credit.isLive() && credit.expiresAtMs == nowMs) {
         end(credit);
         credit.isExpired = true;
-untoldExpiries.add(credit);
+        untoldExpiries.add(credit);
       }
     }
     balance();
@@ -162,9 +162,14 @@ untoldExpiries.add(credit);
     if (period.expiries != null) {
       long spentAgain =
           periods.stream()
-              .mapToLong(it -> it.paidBy(room -> room.kind == Source.Kind.REFUNDED && period.grants.contains(room)))
+              .mapToLong(
+                  it ->
+                      it.paidBy(
+                          room ->
+                              room.kind == Source.Kind.REFUNDED && period.grants.contains(room)))
               .sum();
-      long unspent = period.expiries.stream().filter(it -> !it.isTakenBack).mapToLong(this::left).sum();
+      long unspent =
+          period.expiries.stream().filter(it -> !it.isTakenBack).mapToLong(this::left).sum();
       period.creditExpired = Math.max(0, unspent - spentAgain);
     }
   }
@@ -182,7 +187,13 @@ untoldExpiries.add(credit);
       if (period.isFinal) {
         long grants = period.paidBy(it -> it.kind == Source.Kind.PLAIN_GRANT);
         long credit = period.paidBy(it -> it.isBought() || it.kind == Source.Kind.REFUNDED);
-        figures.payers(period.limit.row(name, period.endMs), period.paidBy(_ -> true) - grants - credit, grants, credit, period.creditExpired, period.creditLeft);
+        figures.payers(
+            period.limit.row(name, period.endMs),
+            period.paidBy(_ -> true) - grants - credit,
+            grants,
+            credit,
+            period.creditExpired,
+            period.creditLeft);
       }
     }
     if (current != null && current.limit.isLive) {

@@ -1,17 +1,15 @@
 package io.tallyhall.simulation.customers;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.tallyhall.api.ReadSubject;
-import io.tallyhall.api.Per;
-import io.tallyhall.api.PaidBy;
-import io.tallyhall.api.Party;
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PaidBy;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.audit.AlertAudit;
@@ -20,7 +18,9 @@ import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -53,7 +53,7 @@ final class AlertCustomer {
   private final List<LimitUsage> rows = new ArrayList<>();
   private final List<LimitUsage> laterRows = new ArrayList<>();
   private final Map<Party, LimitUsage> usersRows = new LinkedHashMap<>();
- private final List<String> refundable = new ArrayList<>();
+  private final List<String> refundable = new ArrayList<>();
   private long anchorMs;
   private long lastRiseEnd;
   private long lastWorkEnd;
@@ -77,7 +77,13 @@ final class AlertCustomer {
             .withAlertAt(ALERT_AT.stream().mapToLong(Long::valueOf).toArray());
     put(HARD, spec.withAlertBelow(LOW_BALANCE), random.between(300, 1_500));
     put(SOFT, spec.withSoft(true), SOFT_SIZE);
-    put("each", LimitSpec.of(METER, PeriodKind.LIFETIME).withPer(Per.SUBJECT).withSoft(true).with(spec.extras()), USERS_SIZE);
+    put(
+        "each",
+        LimitSpec.of(METER, PeriodKind.LIFETIME)
+            .withPer(Per.SUBJECT)
+            .withSoft(true)
+            .with(spec.extras()),
+        USERS_SIZE);
   }
 
   void grant() {
@@ -99,7 +105,10 @@ final class AlertCustomer {
     boolean holds = random.chance(0.3);
     long start = world.stamp();
     callers.askUndated(
-        (holds ? Request.Decide.reserve(name, key, amounts, TTL_MS) : Request.Decide.charge(name, key, amounts)).by(USERS.get(keys % USERS.size())),
+        (holds
+                ? Request.Decide.reserve(name, key, amounts, TTL_MS)
+                : Request.Decide.charge(name, key, amounts))
+            .by(USERS.get(keys % USERS.size())),
         answer -> {
           if (answer instanceof Answer.Denied denied) {
             require(denied.limit().equals(HARD), denied + " names the soft limit");
@@ -139,7 +148,9 @@ final class AlertCustomer {
   /** Once every call has its answer. */
   void read() {
     for (Party user : USERS) {
-      callers.ask(new ReadSubject(name, user, null), answer -> ((Answer.Usage) answer).limits().forEach(row -> usersRows.put(user, row)));
+      callers.ask(
+          new ReadSubject(name, user, null),
+          answer -> ((Answer.Usage) answer).limits().forEach(row -> usersRows.put(user, row)));
     }
     for (long atMs = anchorMs - 1;
         atMs <= Math.min(anchorMs, world.epochMillis() - 1_000);
@@ -162,8 +173,14 @@ final class AlertCustomer {
   List<LimitUsage> lackingAlerts() {
     return Stream.concat(
             Stream.concat(rows.stream(), laterRows.stream())
-                .filter(row -> !alerts.isComplete(name, row, thresholdsToJudge(row)) || !hasItsDenials(row) || lacksItsLowBalance(row)),
-            usersRows.entrySet().stream().filter(it -> lacksAThreshold(it.getKey(), it.getValue())).map(Map.Entry::getValue))
+                .filter(
+                    row ->
+                        !alerts.isComplete(name, row, thresholdsToJudge(row))
+                            || !hasItsDenials(row)
+                            || lacksItsLowBalance(row)),
+            usersRows.entrySet().stream()
+                .filter(it -> lacksAThreshold(it.getKey(), it.getValue()))
+                .map(Map.Entry::getValue))
         .toList();
   }
 
@@ -176,17 +193,23 @@ final class AlertCustomer {
   }
 
   private boolean lacksAThreshold(Party user, LimitUsage row) {
-    return ALERT_AT.stream().anyMatch(percent -> reaches(row, percent) && alertsOf(user, row, percent) == 0);
+    return ALERT_AT.stream()
+        .anyMatch(percent -> reaches(row, percent) && alertsOf(user, row, percent) == 0);
   }
 
   private long alertsOf(Party user, LimitUsage row, int percent) {
-    return alerts.of(name, row, Alert.Type.THRESHOLD, percent).stream().filter(it -> it.party().equals(user)).count();
+    return alerts.of(name, row, Alert.Type.THRESHOLD, percent).stream()
+        .filter(it -> it.party().equals(user))
+        .count();
   }
 
   /** Once it has every alert. */
   void check() {
     usersRows.forEach(
-        (user, row) -> require(ALERT_AT.stream().allMatch(percent -> alertsOf(user, row, percent) <= 1 + rises), user + " has too many alerts"));
+        (user, row) ->
+            require(
+                ALERT_AT.stream().allMatch(percent -> alertsOf(user, row, percent) <= 1 + rises),
+                user + " has too many alerts"));
     long creditSpent = 0;
     for (LimitUsage row : rows) {
       List<Alert> lows = alerts.of(name, row, Alert.Type.LOW_BALANCE, 0);
@@ -195,7 +218,12 @@ final class AlertCustomer {
           row + " has wrong alerts of its balance: " + lows);
       PaidBy paid = row.paidBy();
       require(
-          paid == null || (row.soft() ? paid.grants() == 0 && paid.size() <= SOFT_SIZE && paid.credit() + paid.creditLeft() <= credit : paid.credit() == 0),
+          paid == null
+              || (row.soft()
+                  ? paid.grants() == 0
+                      && paid.size() <= SOFT_SIZE
+                      && paid.credit() + paid.creditLeft() <= credit
+                  : paid.credit() == 0),
           row + " names the wrong payers");
       List<Alert> ofDenials = alerts.of(name, row, Alert.Type.FIRST_DENIAL, 0);
       require(
