@@ -90,6 +90,37 @@ class ClaimsTest {
   }
 
   @Test
+  void aLostBatchIsSentAgainAsSoonAsTheNextShowsTheGap() {
+    gatherWithLeft(100);
+    rig.delivers = _ -> false;
+    List<Answer> lost = rig.send(charge(rig.keyIn(2), 30));
+    rig.pass(5);
+
+    rig.delivers = _ -> true;
+    List<Answer> next = rig.send(charge(rig.keyIn(2), 30));
+    rig.settle();
+
+    assertThat(lost).extracting(Answer::status).containsExactly(Status.ALLOWED);
+    assertThat(next).extracting(Answer::status).containsExactly(Status.ALLOWED);
+    assertThat(rig.usage().remaining()).isEqualTo(40);
+  }
+
+  @Test
+  void aSplitsDrainRefusesNoCallOfABusyRange() {
+    gatherWithLeft(100);
+    rig.send(charge(rig.keyIn(2), 1));
+    assertThat(rig.ranges.get(2).machine.mayLogSplit()).isFalse();
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int i = 0; i < 3_500; i++) {
+      calls.add(rig.send(charge(rig.keyIn(2), 1)));
+    }
+    rig.settle();
+
+    assertThat(rig.ranges.get(2).machine.mayLogSplit()).isTrue();
+    assertThat(calls).allMatch(answers -> !(rig.await(answers) instanceof Answer.Retry));
+  }
+
+  @Test
   void aSplitWaitsForPendingClaimsAndKeepsNewOnesBack() {
     gatherWithLeft(100);
     Rig.Range holder = rig.ranges.get(2);
@@ -382,6 +413,18 @@ class ClaimsTest {
     assertThat(rig.entriesLogged - before)
         .as("entries on 4 ranges for 2,000 reads")
         .isLessThan(4 * 60);
+  }
+
+  @Test
+  void aReadAfterEachDecisionWaitsForNoTimer() {
+    for (int used = 1; used <= 100; used++) {
+      rig.charge(rig.keyIn(2), 1);
+      List<Answer> read = rig.send(READ);
+      rig.settle();
+
+      assertThat(read).hasSize(1);
+      assertThat(((Answer.Usage) read.getFirst()).limits().getFirst().used()).isEqualTo(used);
+    }
   }
 
   /** No holder has that much, so home gathers the budget to pay it. */

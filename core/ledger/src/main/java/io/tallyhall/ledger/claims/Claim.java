@@ -189,10 +189,20 @@ public record Claim(
 
   /** At home: whether it is for a new key, whose time no wallet can count any more. */
   public boolean isOvertaken(Account home) {
-    return !kind.isOnHold()
-        && refund == null
-        && lines.stream()
-            .anyMatch(line -> home.wallets().isClosedTo(line.limit, line.period, timeMs));
+    for (int i = 0; !kind.isOnHold() && refund == null && i < lines.size(); i++) {
+      if (home.wallets().isClosedTo(lines.get(i).limit, lines.get(i).period, timeMs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public List<Period> periods() {
+    Period[] periods = new Period[lines.size()];
+    for (int i = 0; i < periods.length; i++) {
+      periods[i] = lines.get(i).period;
+    }
+    return List.of(periods);
   }
 
   public int lengthInLines() {
@@ -215,12 +225,12 @@ public record Claim(
 
   public void write(ByteWriter out) {
     out.u8(kind.ordinal() + (isTallied ? KINDS.length : 0)).varint(timeMs).varint(expiresAtMs);
-    out.list(
-        lines,
-        (line, to) -> {
-          line.period.write(to.varint(line.limit));
-          to.varint(line.held).varint(line.asked);
-        });
+    out.varint(lines.size());
+    for (int i = 0; i < lines.size(); i++) {
+      Line line = lines.get(i);
+      line.period.write(out.varint(line.limit));
+      out.varint(line.held).varint(line.asked);
+    }
     if (refund != null) {
       refund.write(out);
     }
@@ -233,15 +243,19 @@ public record Claim(
         kind,
         in.varint(),
         in.varint(),
-        in.list(
-            from ->
-                new Line(
-                    from.upTo(LimitSet.MAX_LIMITS_EVER),
-                    Period.read(from),
-                    from.varint(),
-                    from.varint())),
+        readLines(in),
         kind == Kind.REFUND ? Refund.read(in) : null,
         code >= KINDS.length);
+  }
+
+  /** Every replica of home reads every claim, so this takes no lambda, and makes one kind of list. */
+  private static List<Line> readLines(ByteReader in) {
+    Line[] lines = new Line[in.count()];
+    for (int i = 0; i < lines.length; i++) {
+      lines[i] =
+          new Line(in.upTo(LimitSet.MAX_LIMITS_EVER), Period.read(in), in.varint(), in.varint());
+    }
+    return List.of(lines);
   }
 
   private static final Kind[] KINDS = Kind.values();

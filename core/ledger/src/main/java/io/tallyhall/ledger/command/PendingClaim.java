@@ -53,7 +53,7 @@ public record PendingClaim(
                 admit.owner(),
                 cost,
                 ask.limits(),
-                claim.lines().stream().map(Claim.Line::period).toList(),
+                claim.periods(),
                 timeMs,
                 expiresAtMs,
                 null,

@@ -38,23 +38,28 @@ public final class WaitingCommits {
   private static final Comparator<Kept> OLDEST_FIRST =
       Comparator.comparingLong(Kept::sinceMs).thenComparing(Kept::position);
 
-  private final Map<Position, Kept> byKey = new HashMap<>();
+  /** Most are judged before anybody asks for the oldest, so they are sorted only then. */
+  private Map<Position, Kept> unsorted = new HashMap<>();
+
+  private final Map<Position, Kept> sorted = new HashMap<>();
   private final Map<Long, TreeSet<Kept>> byWorkspace = new TreeMap<>();
 
   public boolean isEmpty() {
-    return byKey.isEmpty();
+    return size() == 0;
   }
 
   public int size() {
-    return byKey.size();
+    return unsorted.size() + sorted.size();
   }
 
   public @Nullable Kept get(Position key) {
-    return isEmpty() ? null : byKey.get(key);
+    Kept commit = unsorted.isEmpty() ? null : unsorted.get(key);
+    return commit != null || sorted.isEmpty() ? commit : sorted.get(key);
   }
 
   /** At most that many of each workspace, oldest first. */
   public List<Kept> oldestOfEachWorkspace(int most) {
+    sort();
     List<Kept> oldest = new ArrayList<>();
     byWorkspace.values().forEach(commits -> commits.stream().limit(most).forEach(oldest::add));
     return oldest;
@@ -62,6 +67,7 @@ public final class WaitingCommits {
 
   /** When that workspace's oldest began to wait, or the greatest long. */
   long oldestSinceMs(Position workspace) {
+    sort();
     TreeSet<Kept> commits = byWorkspace.get(workspace.workspace());
     return commits == null ? Long.MAX_VALUE : commits.first().sinceMs;
   }
@@ -71,20 +77,34 @@ public final class WaitingCommits {
   }
 
   long heapBytes() {
-    return (long) byKey.size() * BYTES_EACH;
+    return (long) size() * BYTES_EACH;
   }
 
   /** A commit that comes out short again keeps its place in the queue. */
   public void keep(Kept commit) {
-    if (byKey.putIfAbsent(commit.position, commit) == null) {
-      byWorkspace
-          .computeIfAbsent(commit.position.workspace(), _ -> new TreeSet<>(OLDEST_FIRST))
-          .add(commit);
+    if (sorted.isEmpty() || !sorted.containsKey(commit.position)) {
+      unsorted.putIfAbsent(commit.position, commit);
+    }
+  }
+
+  private void sort() {
+    if (!unsorted.isEmpty()) {
+      for (Kept commit : unsorted.values()) {
+        sorted.put(commit.position, commit);
+        byWorkspace
+            .computeIfAbsent(commit.position.workspace(), _ -> new TreeSet<>(OLDEST_FIRST))
+            .add(commit);
+      }
+      // A cleared map would keep its largest table, and each sort would walk that.
+      unsorted = new HashMap<>();
     }
   }
 
   void remove(Position key) {
-    Kept commit = isEmpty() ? null : byKey.remove(key);
+    if (!unsorted.isEmpty() && unsorted.remove(key) != null) {
+      return;
+    }
+    Kept commit = sorted.isEmpty() ? null : sorted.remove(key);
     if (commit != null) {
       byWorkspace.computeIfPresent(
           key.workspace(),

@@ -56,6 +56,7 @@ final class ClaimReceiver {
     long next = Math.max(sender.submitted, batch.copied());
     if (batch.first() > next) {
       // An earlier batch is lost or late, and the holder will go back to it.
+      send(account, batch.holder(), next, List.of());
       return;
     } else if (judged > batch.first()) {
       sendVerdicts(account, batch);
@@ -135,10 +136,13 @@ final class ClaimReceiver {
     List<Verdict> verdicts =
         stored.first() <= batch.first() ? stored.from(batch.first()) : List.of();
     if (!verdicts.isEmpty()) {
-      var message =
-          new VerdictBatch(account.name(), batch.first(), verdicts, exactness.usageProof(account));
-      node.messenger().send(batch.holder().address(), message.encode());
+      send(account, batch.holder(), batch.first(), verdicts);
     }
     return verdicts;
+  }
+
+  private void send(Account account, HolderName holder, long first, List<Verdict> verdicts) {
+    var message = new VerdictBatch(account.name(), first, verdicts, exactness.usageProof(account));
+    node.messenger().send(holder.address(), message.encode());
   }
 }

@@ -1,8 +1,12 @@
 package io.tallyhall.range.escrow;
 
+import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.Budget;
+import java.util.HashMap;
+import java.util.Map;
 /**
- * Says when reads may begin a census, which costs a log entry on every range. Time, decisions or
- * reads must pay for each, so censuses stay a small part of a workspace's work.
+ * Says when reads may begin a census, which costs a log entry on every range. Time, a decision or
+ * many reads must pay for each, so that polling cannot keep an idle workspace writing.
  */
 final class ReadPace {
   /** What time alone pays for. */
@@ -10,31 +14,44 @@ final class ReadPace {
 
   private static final long BURST_NANOS = 16 * CENSUS_NANOS;
 
-  /** Keys are hashed, so every range has had about as many as home, and writes for them anyway. */
-  private static final int DECISIONS_PER_CENSUS = 4;
+  
 
   private static final int LEAST_READS_PER_CENSUS = 64;
 
   private long paidAtNanos;
-  private long decisions;
+  private boolean hasDecided;
+  private Map<Budget, BudgetCounters> counted = Map.of();
 
   ReadPace(long nowNanos) {
     paidAtNanos = nowNanos;
   }
 
-  /** For each call on one of home's own keys. */
+  /** For each call that home decides, whoever has its key. */
   void noteDecision() {
-    decisions++;
+    hasDecided = true;
+  }
+
+  /** Other holders' decisions show only in the totals, so each pays for the census after it. */
+  void censusEnded(Census census) {
+    Map<Budget, BudgetCounters> before = counted;
+    counted = new HashMap<>();
+    for (Census.Total total : census.totals()) {
+      BudgetCounters now = total.sum();
+      BudgetCounters then = before.getOrDefault(total.budget(), now);
+      hasDecided |=
+          now.used() != then.used() || now.held() != then.held() || now.overage() != then.overage();
+      counted.put(total.budget(), now);
+    }
   }
 
   boolean allowsCensus(long nowNanos, int reads, int ranges) {
     return paidAtNanos - nowNanos < BURST_NANOS
-        || decisions >= DECISIONS_PER_CENSUS
+        || hasDecided
         || reads >= Math.max(ranges, LEAST_READS_PER_CENSUS);
   }
 
   void censusBegan(long nowNanos) {
     paidAtNanos = Math.clamp(paidAtNanos, nowNanos, nowNanos + BURST_NANOS) + CENSUS_NANOS;
-    decisions = 0;
+    hasDecided = false;
   }
 }
