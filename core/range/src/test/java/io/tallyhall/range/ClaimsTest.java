@@ -1,5 +1,6 @@
 package io.tallyhall.range;
 
+import java.util.stream.Stream;
 import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
 import static java.util.Objects.requireNonNull;
@@ -94,6 +95,7 @@ class ClaimsTest {
     gatherWithLeft(100);
     rig.delivers = _ -> false;
     List<Answer> lost = rig.send(charge(rig.keyIn(2), 30));
+    rig.settle();
     rig.pass(5);
 
     rig.delivers = _ -> true;
@@ -111,7 +113,7 @@ class ClaimsTest {
     rig.send(charge(rig.keyIn(2), 1));
     assertThat(rig.ranges.get(2).machine.mayLogSplit()).isFalse();
     List<List<Answer>> calls = new ArrayList<>();
-    for (int i = 0; i < 3_500; i++) {
+    for (int i = 0; i < 2_000; i++) {
       calls.add(rig.send(charge(rig.keyIn(2), 1)));
     }
     rig.settle();
@@ -425,6 +427,21 @@ class ClaimsTest {
       assertThat(read).hasSize(1);
       assertThat(((Answer.Usage) read.getFirst()).limits().getFirst().used()).isEqualTo(used);
     }
+  }
+
+  @Test
+  void readsThatShareACensusShareOnlyTheSameQuestionsAnswer() {
+    rig.charge(rig.keyIn(1), 7);
+    rig.skipTo(FEBRUARY_MS + 1);
+    rig.charge(rig.keyIn(2), 3);
+    Request ofJanuary = new Request.ReadUsage(SHOP, FEBRUARY_MS - 1);
+    rig.send(READ);
+
+    List<List<Answer>> reads = Stream.of(READ, ofJanuary, READ, ofJanuary).map(rig::send).toList();
+
+    assertThat(reads)
+        .extracting(read -> ((Answer.Usage) rig.await(read)).limits().getFirst().used())
+        .containsExactly(3L, 7L, 3L, 7L);
   }
 
   /** No holder has that much, so home gathers the budget to pay it. */

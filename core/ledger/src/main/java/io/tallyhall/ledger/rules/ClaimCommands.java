@@ -243,11 +243,29 @@ record ClaimCommands(
           "%s does not fit claims %d to %d".formatted(copy, queue.first(), queue.next()));
     }
     List<PendingClaim> oldest = queue.from(copy.first());
+    prefetchHolds(oldest, copy.verdicts());
     for (int i = 0; i < copy.verdicts().size(); i++) {
       claims.ofParties().remove(account, oldest.get(i));
       copy(account, oldest.get(i), copy.verdicts().get(i));
     }
     claims.removeOldest(account, copy.verdicts().size());
+  }
+
+  /** Lets the cache misses of the holds that these verdicts open or end overlap. */
+  private void prefetchHolds(List<PendingClaim> pending, List<Verdict> verdicts) {
+    Position[] keys = new Position[Math.min(verdicts.size(), Long.SIZE)];
+    int opening = 0;
+    int count = 0;
+    for (int i = 0; i < keys.length; i++) {
+      Claim claim = pending.get(i).claim();
+      if (claim.kind().isOnHold()) {
+        keys[count++] = pending.get(i).position();
+      } else if (claim.isReservation() && verdicts.get(i).kind() == Verdict.Kind.GRANTED) {
+        keys[count++] = keys[opening];
+        keys[opening++] = pending.get(i).position();
+      }
+    }
+    holds.prefetch(keys, opening, count);
   }
 
   private void copy(Account account, PendingClaim pending, Verdict verdict) {

@@ -39,6 +39,11 @@ final class UsageReader extends CensusWaiter {
     this.readable = new ReadablePeriods(term.periods());
   }
 
+  @Override
+  protected Object question() {
+    return attempt.request();
+  }
+
   /**
    * Where a limit is not live, it has no usage outside its stored periods, and storing more would
    * push out those that have some.

@@ -1,5 +1,7 @@
 package io.tallyhall.range.escrow;
 
+import io.tallyhall.api.Answer;
+import java.util.Map;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -57,7 +59,7 @@ record CensusCall(String workspace, HolderName holder, long id, List<Integer> li
     }
 
     @Override
-    boolean tryAnswer(Account account, Census census, long timeMs) {
+    boolean tryAnswer(Account account, Census census, long timeMs, Map<Object, Answer> given) {
       if (account.settledVersion() < limitSetVersion
           || !hasPeriods(account, timeMs)
           || budgets(account, timeMs).stream().anyMatch(budget -> census.total(budget) == null)) {

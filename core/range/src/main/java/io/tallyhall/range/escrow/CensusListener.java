@@ -1,5 +1,7 @@
 package io.tallyhall.range.escrow;
 
+import io.tallyhall.api.Answer;
+import java.util.Map;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -56,8 +58,18 @@ public abstract class CensusListener {
     return true;
   }
 
-  /** False to wait for the next census. */
-  abstract boolean tryAnswer(Account account, Census census, long timeMs);
+  /** If two listeners have equal ones, they need the same periods and get the same answer. */
+  protected Object question() {
+    return this;
+  }
+
+  /**
+   * False to wait for the next census.
+   *
+   * @param given this census's answers so far, by {@link #question}
+   */
+  abstract boolean tryAnswer(
+      Account account, Census census, long timeMs, Map<Object, Answer> given);
 
   abstract void refuse(String reason);
 

@@ -1,5 +1,7 @@
 package io.tallyhall.range.escrow;
 
+import io.tallyhall.api.Answer;
+import java.util.Map;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.range.leader.LeaderTerm;
 import java.util.List;
@@ -44,7 +46,7 @@ public final class CensusTask extends CensusListener {
   }
 
   @Override
-  boolean tryAnswer(Account account, Census census, long timeMs) {
+  boolean tryAnswer(Account account, Census census, long timeMs, Map<Object, Answer> given) {
     boolean suits = takesAny || sinceMs <= census.holdsEndedThroughMs();
     if (suits) {
       term.node().soon(() -> task.accept(census));
