@@ -1,6 +1,5 @@
 package io.tallyhall.range;
 
-import java.util.stream.Stream;
 import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
 import static java.util.Objects.requireNonNull;
@@ -19,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

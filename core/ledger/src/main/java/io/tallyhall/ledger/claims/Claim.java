@@ -248,7 +248,9 @@ public record Claim(
         code >= KINDS.length);
   }
 
-  /** Every replica of home reads every claim, so this takes no lambda, and makes one kind of list. */
+  /**
+   * Every replica of home reads every claim, so this takes no lambda, and makes one kind of list.
+   */
   private static List<Line> readLines(ByteReader in) {
     Line[] lines = new Line[in.count()];
     for (int i = 0; i < lines.length; i++) {

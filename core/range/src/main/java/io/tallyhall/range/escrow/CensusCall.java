@@ -1,7 +1,6 @@
 package io.tallyhall.range.escrow;
 
 import io.tallyhall.api.Answer;
-import java.util.Map;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -10,6 +9,7 @@ import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.range.leader.LeaderTerm;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A holder asks home for a census, and gets the same back once it is {@code done}. From cluster

@@ -1,12 +1,12 @@
 package io.tallyhall.range.escrow;
 
 import io.tallyhall.api.Answer;
-import java.util.Map;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.range.leader.LeaderTerm;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Waits at home for a census that begins after it arrived. */
 public abstract class CensusListener {

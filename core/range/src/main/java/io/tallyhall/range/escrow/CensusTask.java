@@ -1,10 +1,10 @@
 package io.tallyhall.range.escrow;
 
 import io.tallyhall.api.Answer;
-import java.util.Map;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.range.leader.LeaderTerm;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Runs a task at home after a census. */

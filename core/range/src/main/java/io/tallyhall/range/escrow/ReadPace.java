@@ -1,9 +1,10 @@
 package io.tallyhall.range.escrow;
 
-import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.BudgetCounters;
 import java.util.HashMap;
 import java.util.Map;
+
 /**
  * Says when reads may begin a census, which costs a log entry on every range. Time, a decision or
  * many reads must pay for each, so that polling cannot keep an idle workspace writing.
@@ -13,8 +14,6 @@ final class ReadPace {
   private static final long CENSUS_NANOS = 50_000_000;
 
   private static final long BURST_NANOS = 16 * CENSUS_NANOS;
-
-  
 
   private static final int LEAST_READS_PER_CENSUS = 64;
 
