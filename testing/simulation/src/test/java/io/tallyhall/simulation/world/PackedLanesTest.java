@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** Nodes use only as many lanes as their load needs. */
 class PackedLanesTest extends NodesWithLanes {
   private static final int LIGHT = 40;
-  private static final int HEAVY = 500;
+  private static final int HEAVY = 800;
 
   private int sent;
 
@@ -29,7 +29,9 @@ class PackedLanesTest extends NodesWithLanes {
     load(LIGHT, 12);
     assertThat(lanesInUse()).as(cluster::describe).containsOnly(1L);
 
-    load(HEAVY, 12);
+    load(HEAVY, 3);
+    assertThat(lanesInUse()).as(cluster::describe).containsOnly(3L);
+    load(HEAVY, 9);
     assertThat(lanesInUse()).as(cluster::describe).containsOnly(3L);
 
     load(LIGHT, 15);
