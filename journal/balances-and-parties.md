@@ -43,6 +43,7 @@ A restore brings back the unsent ones, and finds those of the logged work by the
 
 - `BalancesAndPartiesAlertsTest` holds each step of random histories against a model of the manual. It plays each twice, once through splits, merges and new leaders with the receiver down, and compares the ids.
 - The restore's random customers and the call fuzzer have both kinds, and the simulation's `AlertCustomer` audits them under faults.
+- That comparison found a hold that ended after its period. The replay ended it earlier, and so told a low balance that had never been. No log has that time, so the restore now names such a period.
 - `prepaid-balance-runs-out-unwarned.py` compares the ids of a real split workspace with those after a restore.
 
 No speed was measured.

@@ -223,7 +223,20 @@ final class Exactness {
 
   /** Whether a threshold was reached depends on the limit at the end of each piece of work. */
   private void checkAlerts() {
+    boolean tellsItsBalance =
+        budgets.history().hasBeen(name, it -> it.spec().extras().lowBalance() > 0);
     for (MergedBudget budget : periods) {
+      long endMs = budget.period.endMs();
+      if (tellsItsBalance
+          && budgets.startMs() < endMs
+          && endMs <= nowMs
+          && worksOf(budget).anyMatch(work -> work.amount() > 0 && work.endsByMs() >= endMs)) {
+        // Only a period that still runs tells its balance, and a receiver pays for that alert.
+        doubts.add(
+            budget.limit,
+            budget.period,
+            "which holds had ended with the period, to tell whether its balance was low");
+      }
       boolean hasRefunds =
           budget.counters().refunded().room() > 0
               || events.stream()
