@@ -1,6 +1,5 @@
 package io.tallyhall.cluster;
 
-import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
@@ -59,7 +58,7 @@ public final class Cluster implements ReplicaListener {
   private final InitCommand init;
   private final RouteAnnouncer announcer;
   private final ComingTraffic coming;
-  private Consumer<List<Route>> routeListener = _ -> {};
+  private Consumer<RouteAnnouncer.News> routeListener = _ -> {};
   private @Nullable MemberServices member;
   private volatile long restoredAtMs;
   private volatile boolean foundedForRestore;
@@ -100,6 +99,7 @@ public final class Cluster implements ReplicaListener {
             base.timers,
             base.routes,
             group -> traffic(group).rate(),
+            group -> member != null && member.relieves(group),
             changed -> routeListener.accept(changed));
     this.coming = new ComingTraffic(base.book.selfId(), this::traffic);
     this.joinService =
@@ -319,7 +319,7 @@ public final class Cluster implements ReplicaListener {
   }
 
   /** Gives the routes that this node's callers should hear of unasked. */
-  public void watchRoutes(Consumer<List<Route>> listener) {
+  public void watchRoutes(Consumer<RouteAnnouncer.News> listener) {
     routeListener = listener;
   }
 

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.cluster.health.LostTime;
 import io.tallyhall.cluster.load.LaneLoads;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
@@ -24,6 +25,7 @@ import io.tallyhall.cluster.placement.Repairer;
 import io.tallyhall.cluster.placement.Site;
 import io.tallyhall.cluster.placement.SplitPolicy;
 import io.tallyhall.cluster.placement.Splitter;
+import io.tallyhall.cluster.placement.StepAside;
 import io.tallyhall.cluster.placement.Tolerance;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.replication.host.ReplicaHost;
@@ -31,6 +33,7 @@ import io.tallyhall.replication.host.ReplicaHost;
 /** Assembles this node's part in placement. */
 final class PlacementServices {
   final LeadershipTransfer handover;
+  final StepAside stepAside;
   final FailureDetector failureDetector;
   final MoveRequester moveRequester;
 
@@ -46,7 +49,8 @@ final class PlacementServices {
       LaneLoads laneLoads,
       PlacementSettings settings,
       HandoffHook hook,
-      ReplicationPolicy replicas) {
+      ReplicationPolicy replicas,
+      LostTime lostTime) {
     var site =
         new Site(
             base.timers,
@@ -72,6 +76,7 @@ final class PlacementServices {
             replicas.configured());
     var splitter = new Splitter(site, hook);
     var offers = new Offers(site);
+    stepAside = new StepAside(site, offers, handover, lostTime);
     var moveExecutor = new MoveExecutor(site, failureDetector, handover, hook, replicas);
     var relocations = new Relocations(site, offers, moveRequester, moveExecutor, splitter);
     var repairer =

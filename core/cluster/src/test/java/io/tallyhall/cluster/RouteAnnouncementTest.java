@@ -72,7 +72,7 @@ class RouteAnnouncementTest {
     List<String> news = new ArrayList<>();
     next.cluster.watchComingTraffic(
         traffic -> news.add(Math.round(traffic.rate() / 1e4) + "0,000"));
-    leader.cluster.watchRoutes(routes -> routes.forEach(route -> news.add(route.leader())));
+    leader.cluster.watchRoutes(told -> told.routes().forEach(route -> news.add(route.leader())));
 
     cluster.ask(leader, new AdminRequest.Move(range.id(), leader.name, next.name, 0, true));
     cluster.run(500);
@@ -140,8 +140,8 @@ class RouteAnnouncementTest {
     TestNode leader = cluster.leaderOf(Position.home("hot")).orElseThrow();
     for (TestNode node : cluster.nodes) {
       node.cluster.watchRoutes(
-          routes -> {
-            for (Route route : routes) {
+          told -> {
+            for (Route route : told.routes()) {
               byAnyNode.put(route.range(), route);
               if (node.equals(leader)) {
                 announced.put(route.range(), route);

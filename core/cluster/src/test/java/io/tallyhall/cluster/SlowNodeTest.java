@@ -88,10 +88,10 @@ class SlowNodeTest {
     TestNode node = startLoaded(3);
     int relapses = 0;
     for (int tenths = 0; tenths < 1_800; tenths++) {
-      boolean wasWell = node.cluster.load().slow() == null;
-      node.turnDelayNanos = node.cluster.load().leaders() > 0 ? 40 * MILLI : 0;
+      boolean led = node.cluster.load().leaders() > 0;
+      node.turnDelayNanos = led ? 40 * MILLI : 0;
       cluster.run(100);
-      relapses += wasWell && node.cluster.load().slow() != null ? 1 : 0;
+      relapses += led && node.cluster.load().leaders() == 0 ? 1 : 0;
     }
     assertThat(relapses).isBetween(3, 6);
   }

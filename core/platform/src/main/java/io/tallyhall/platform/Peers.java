@@ -49,6 +49,11 @@ public interface Peers {
     return allReadFormat6();
   }
 
+  /** Likewise for release 0.8.0. */
+  default boolean allReadFormat8() {
+    return allReadFormat7();
+  }
+
   /**
    * Whether other nodes have confirmed that a group of which this is the only voter has no more.
    */

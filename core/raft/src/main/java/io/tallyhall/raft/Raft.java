@@ -65,6 +65,9 @@ public interface Raft {
   /** The connection to {@code node} was reset or refused: if it led, elect another at once. */
   void peerLost(long node);
 
+  /** A follower stands at once, and goes back to its leader if that speaks before the vote. */
+  void leaderIsOverdue();
+
   /** Sends the entries and acknowledgements that have gathered. */
   void flush();
 

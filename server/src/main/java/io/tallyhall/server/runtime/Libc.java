@@ -26,6 +26,9 @@ final class Libc {
   static final Libc SETPRIORITY =
       new Libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
+  static final Libc CLOCK_GETTIME =
+      new Libc("clock_gettime", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
+
   /** Linked apart, since other systems lack them. */
   static final class Linux {
     private static final FunctionDescriptor AFFINITY =

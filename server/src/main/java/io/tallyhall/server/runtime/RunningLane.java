@@ -46,6 +46,9 @@ public record RunningLane(Node logic, DecisionThread thread) {
   }
 
   void start() {
+    var times = new MachineTimes(thread::busyNanos, MachineTimes.STAT);
+    thread.execute(times::watchThisThread);
+    logic.resources().watch(times);
     thread.start(new Turns(logic, thread.beat()));
   }
 

@@ -1,11 +1,11 @@
 package io.tallyhall.server.runtime;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.api.Route;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.KnownSettings;
 import io.tallyhall.cluster.load.Traffic;
+import io.tallyhall.cluster.messaging.RouteAnnouncer;
 import io.tallyhall.node.Lanes;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeReadiness;
@@ -65,7 +65,7 @@ public final class RunningNode {
   }
 
   /** The listener runs on any decision thread. */
-  public void watchRoutes(Consumer<List<Route>> listener) {
+  public void watchRoutes(Consumer<RouteAnnouncer.News> listener) {
     onEachLane(lane -> lane.watchRoutes(listener));
   }
 

@@ -14,8 +14,11 @@ public final class Cores {
 
   private Cores() {}
 
-  /** The nodes take the first of this process's cores, and it keeps the rest. */
-  public static void confine(List<TargetNode> nodes, int nodesPerCore)
+  /**
+   * The nodes take the first of this process's cores, and it keeps the rest. With {@code
+   * compilersApart} their compilers use the rest too, as they would a larger server's other cores.
+   */
+  public static void confine(List<TargetNode> nodes, int nodesPerCore, boolean compilersApart)
       throws IOException, InterruptedException {
     long self = ProcessHandle.current().pid();
     List<Integer> cores = parse(Commands.run(List.of("taskset", "-p", "-c", Long.toString(self))));
@@ -24,10 +27,30 @@ public final class Cores {
       throw new IOException(
           "the nodes and the generator need more than " + cores.size() + " cores");
     }
+    List<Integer> rest = cores.subList(taken, cores.size());
     for (int i = 0; i < nodes.size(); i++) {
-      pin(nodes.get(i).process().pid(), List.of(cores.get(i / nodesPerCore)));
+      long pid = nodes.get(i).process().pid();
+      pin(pid, List.of(cores.get(i / nodesPerCore)));
+      if (compilersApart) {
+        pinCompilers(pid, rest);
+      }
     }
-    pin(self, cores.subList(taken, cores.size()));
+    pin(self, rest);
+  }
+
+  private static void pinCompilers(long pid, List<Integer> cores)
+      throws IOException, InterruptedException {
+    String threads =
+        Commands.run(List.of("ps", "-L", "-o", "tid=,comm=", "-p", Long.toString(pid)));
+    for (String thread : threads.lines().filter(line -> line.contains("CompilerThre")).toList()) {
+      var _ =
+          Commands.run(
+              List.of("taskset", "-p", "-c", list(cores), thread.strip().split(" ", 2)[0]));
+    }
+  }
+
+  private static String list(List<Integer> cores) {
+    return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
   }
 
   /** From a line that ends in a list such as {@code 0-3,8}. */
@@ -44,12 +67,12 @@ public final class Cores {
 
   /** A thread that ends meanwhile fails the call, so it is repeated. */
   private static void pin(long pid, List<Integer> cores) throws IOException, InterruptedException {
-    String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
     Poll.until(
         TIMEOUT,
         () -> {
           try {
-            var _ = Commands.run(List.of("taskset", "-a", "-p", "-c", list, Long.toString(pid)));
+            var _ =
+                Commands.run(List.of("taskset", "-a", "-p", "-c", list(cores), Long.toString(pid)));
             return Optional.empty();
           } catch (IOException e) {
             return Optional.of(e.toString());

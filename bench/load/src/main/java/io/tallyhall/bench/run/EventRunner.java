@@ -184,7 +184,9 @@ final class EventRunner {
       case Event.Confine confine ->
           harmless(
               "confine the nodes, " + confine.nodesPerCore() + " to a core",
-              () -> Cores.confine(cluster.running(), confine.nodesPerCore()));
+              () ->
+                  Cores.confine(
+                      cluster.running(), confine.nodesPerCore(), confine.compilersApart()));
       case Event.Expect expect ->
           harmless(
               "expect " + lower(expect.that()),

@@ -342,7 +342,9 @@ public sealed interface Event {
 
   record KillDirectory(double atS) implements OnCluster {}
 
-  record Confine(double atS, @JsonProperty(required = true) int nodesPerCore) implements OnCluster {
+  record Confine(
+      double atS, @JsonProperty(required = true) int nodesPerCore, boolean compilersApart)
+      implements OnCluster {
     public Confine {
       Checks.within("nodes_per_core", nodesPerCore, 1, 1_000);
     }

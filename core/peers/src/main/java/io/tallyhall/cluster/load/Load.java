@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param standsIn ranges still list the folder that it replaced. An operator may yet put that one
  *     back, so this one takes no replica except as a repair.
  * @param spare a lane that its node does not need now. Balancing gives it nothing.
+ * @param lostShare of the last seconds, in which it was kept from running. It is under 0.05 on a
+ *     steady machine. After the node has given up ranges for that, it stays high for a while.
  */
 public record Load(
     double led,
@@ -32,12 +34,16 @@ public record Load(
     long recordBytes,
     long recordCapacity,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean standsIn,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean spare) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean spare,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) double lostShare) {
   /** What a range weighs before any request, so that an idle cluster balances by count. */
   public static final double IDLE_WEIGHT = 5;
 
   public static final Load NONE =
-      new Load(0, 0, 0, 0, 0, 0, false, 1, false, null, 0, 0, false, false);
+      new Load(0, 0, 0, 0, 0, 0, false, 1, false, null, 0, 0, false, false, 0);
+
+  /** Less than any difference for which a leader steps aside, so that no range goes back. */
+  private static final double STEADIER_BY = 0.1;
 
   /** A node of release 0.3 tells neither its price nor its work. */
   public Load {
@@ -74,6 +80,10 @@ public record Load(
     return open && slow == null;
   }
 
+  public boolean isClearlyLessSteadyThan(Load other) {
+    return lostShare > other.lostShare + STEADIER_BY;
+  }
+
   /** Slow nodes share replicas among themselves, since a distant zone stays slow for good. */
   public boolean takesFrom(Load giver) {
     return open && !standsIn && (slow == null || giver.slow != null);
@@ -95,6 +105,7 @@ public record Load(
         recordBytes,
         recordCapacity,
         standsIn,
-        spare);
+        spare,
+        lostShare);
   }
 }

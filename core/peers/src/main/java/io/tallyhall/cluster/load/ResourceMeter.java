@@ -30,6 +30,8 @@ public final class ResourceMeter {
   private final Clock clock;
   private int turns;
   private double turnNanos;
+  private CoreTimes coreTimes = CoreTimes.NONE;
+  private long inputs;
   private double ioThreads = 1;
   private long sends;
   private long sendNanos;
@@ -50,9 +52,24 @@ public final class ResourceMeter {
 
   /** Call for every input. Only a turn's first reads the clock. */
   public void working() {
+    inputs++;
     if (workingSinceNanos == IDLE) {
       workingSinceNanos = clock.nanos();
     }
+  }
+
+  /** How often {@link #working} has been called. */
+  public long inputs() {
+    return inputs;
+  }
+
+  /** Before the first turn. */
+  public void watch(CoreTimes times) {
+    coreTimes = times;
+  }
+
+  public CoreTimes coreTimes() {
+    return coreTimes;
   }
 
   public void turnEnded() {

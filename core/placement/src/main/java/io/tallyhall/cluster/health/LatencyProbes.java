@@ -1,29 +1,28 @@
 package io.tallyhall.cluster.health;
 
-import io.tallyhall.cluster.load.ResourceMeter;
-import io.tallyhall.cluster.load.SlowResource;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Timers;
+import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.ReplicaView;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
- * Measures this node's latency: round trips to a few peers, how late its timers run, and its log's
- * syncs. The probes share a connection with Raft's messages, and bring back each peer's own figure.
+ * Measures what the network adds to a commit under this node: the round trip in which it hears from
+ * a majority of a range's voters. The probes share a connection with Raft's messages, and bring
+ * back each peer's own figure.
  */
 final class LatencyProbes {
-  /** The worst latency within one interval, and where it arose. */
-  record Sample(double millis, SlowResource resource) {}
-
-  /** A node's {@link SlowNodeDetector} figure, which is negative until it has one. */
-  record NodeLatency(double latencyMillis, boolean slow) {
-    static final NodeLatency UNKNOWN = new NodeLatency(-1, false);
+  /** A node's {@link SlowNodeDetector} figures. The latency is negative until it has one. */
+  record NodeLatency(double latencyMillis, boolean slow, double lostShare) {
+    static final NodeLatency UNKNOWN = new NodeLatency(-1, false, 0);
   }
 
   /** {@code needed} asks the receiver to measure too, so that the sender can compare. */
@@ -32,35 +31,43 @@ final class LatencyProbes {
   private static final RpcMethod<Probe, NodeLatency> PROBE =
       new RpcMethod<>("latency", Probe.class, NodeLatency.class, true);
 
-  /** No divisor of the 100 ms over which Linux throttles a container. */
   private static final long GAP_MILLIS = 70;
-
   private static final long TIMEOUT_MILLIS = 4_000;
   private static final long WANTED_MILLIS = 2_000;
+
+  /** It takes the voters of its first ranges, until it has this many peers. */
+  private static final int PEERS = 4;
+
+  private static final int RANGES = 32;
 
   private static final class Target {
     boolean waiting;
     long sentNanos;
     long slowestNanos;
-    @Nullable NodeLatency latency;
+    NodeLatency latency = NodeLatency.UNKNOWN;
   }
 
   private final Clock clock;
   private final Timers timers;
+  private final long self;
   private final RpcEndpoint rpc;
-  private final ResourceMeter resources;
+  private final LocalReplicas replicas;
   private final Map<Long, Target> targets = new LinkedHashMap<>();
+
+  /** For each range that is measured, its other voters. */
+  private final List<List<Target>> followers = new ArrayList<>();
+
   private NodeLatency own = NodeLatency.UNKNOWN;
   private boolean needed;
   private boolean running;
   private long wantedUntilMillis = Long.MIN_VALUE;
-  private long latestTimerNanos;
 
-  LatencyProbes(Clock clock, Timers timers, RpcEndpoint rpc, ResourceMeter resources) {
+  LatencyProbes(Clock clock, Timers timers, long self, RpcEndpoint rpc, LocalReplicas replicas) {
     this.clock = clock;
     this.timers = timers;
+    this.self = self;
     this.rpc = rpc;
-    this.resources = resources;
+    this.replicas = replicas;
     rpc.serve(
         PROBE,
         probe -> {
@@ -71,55 +78,60 @@ final class LatencyProbes {
         });
   }
 
-  boolean isWantedByAPeer() {
-    return timers.nowMillis() < wantedUntilMillis;
-  }
-
-  /** Probes these nodes from now on; with none, it stops. */
-  void aimAt(List<Long> nodes, boolean neededHere) {
+  /** Probes from now on if this node or a peer needs its figure, and returns whether it does. */
+  boolean aim(boolean neededHere) {
     needed = neededHere;
-    targets.keySet().retainAll(nodes);
-    nodes.forEach(node -> targets.computeIfAbsent(node, _ -> new Target()));
+    if (!needed && timers.nowMillis() >= wantedUntilMillis) {
+      followers.clear();
+      targets.clear();
+    } else if (replicas.hasRanges()) {
+      // A node that has lost its replicas for being slow goes on with the peers that it had.
+      chooseTargets();
+    }
     if (!running) {
       probeAll();
     }
+    return !targets.isEmpty();
+  }
+
+  private void chooseTargets() {
+    followers.clear();
+    Set<Long> peers = new LinkedHashSet<>();
+    for (ReplicaView view : replicas.all().stream().limit(RANGES).toList()) {
+      List<Long> others = view.voters().stream().filter(voter -> voter != self).toList();
+      if (view.group() != Groups.DIRECTORY && peers.size() < PEERS && peers.addAll(others)) {
+        followers.add(
+            others.stream().map(id -> targets.computeIfAbsent(id, _ -> new Target())).toList());
+      }
+    }
+    targets.keySet().retainAll(peers);
   }
 
   void publish(NodeLatency latency) {
     own = latency;
   }
 
+  Set<Long> peers() {
+    return targets.keySet();
+  }
+
   List<NodeLatency> peerLatencies() {
     return targets.values().stream()
         .map(target -> target.latency)
-        .filter(Objects::nonNull)
         .filter(latency -> latency.latencyMillis() >= 0)
         .toList();
   }
 
-  /**
-   * Ends an interval. The lower median over the peers leaves out a peer that is slow itself. Peers
-   * that seem gone do not count, since the loss of a zone can take most of them at once.
-   */
-  Sample takeSample(LongPredicate seemsGone) {
-    double[] roundTrips =
-        targets.entrySet().stream()
-            .filter(target -> !seemsGone.test(target.getKey()))
-            .mapToDouble(target -> slowestMillis(target.getValue()))
-            .sorted()
-            .toArray();
+  /** Ends an interval. The quickest range counts, since another's followers may be at fault. */
+  double takeQuorumMillis() {
+    double quickest = followers.stream().mapToDouble(this::quorumMillis).min().orElse(0);
     targets.values().forEach(target -> target.slowestNanos = 0);
-    double network = roundTrips.length == 0 ? 0 : roundTrips[(roundTrips.length - 1) / 2];
-    double disk = resources.takeSlowestSyncMillis();
-    double cpu = latestTimerNanos / 1e6;
-    latestTimerNanos = 0;
-    double worst = Math.max(cpu, Math.max(network, disk));
-    // Waiting for a core lengthens the other two as well, a few times over.
-    return new Sample(
-        worst,
-        3 * cpu >= worst
-            ? SlowResource.CPU
-            : disk > network ? SlowResource.DISK : SlowResource.NETWORK);
+    return quickest;
+  }
+
+  private double quorumMillis(List<Target> others) {
+    double[] roundTrips = others.stream().mapToDouble(this::slowestMillis).sorted().toArray();
+    return roundTrips[(roundTrips.length - 1) / 2];
   }
 
   private double slowestMillis(Target target) {
@@ -131,15 +143,7 @@ final class LatencyProbes {
     running = !targets.isEmpty();
     if (running) {
       targets.forEach(this::probe);
-      // On a fixed beat, or the timer would fall in step with the moments when this thread runs.
-      long delayMillis = GAP_MILLIS - Math.floorMod(timers.nowMillis(), GAP_MILLIS);
-      long dueNanos = clock.nanos() + delayMillis * 1_000_000;
-      timers.after(
-          delayMillis,
-          () -> {
-            latestTimerNanos = Math.max(latestTimerNanos, clock.nanos() - dueNanos);
-            probeAll();
-          });
+      timers.after(GAP_MILLIS - Math.floorMod(timers.nowMillis(), GAP_MILLIS), this::probeAll);
     }
   }
 
@@ -157,7 +161,7 @@ final class LatencyProbes {
         latency -> {
           target.waiting = false;
           target.slowestNanos = Math.max(target.slowestNanos, clock.nanos() - target.sentNanos);
-          target.latency = latency;
+          target.latency = latency == null ? NodeLatency.UNKNOWN : latency;
         });
   }
 }

@@ -87,6 +87,7 @@ record Offer(
 
   boolean suits(Load taker) {
     return (lead ? taker.canLead() : taker.takesFrom(giver))
+        && !(lead && !urgent && taker.isClearlyLessSteadyThan(giver))
         && !taker.spare()
         && leavesRoomOn(taker)
         && !isBarredFrom(taker);

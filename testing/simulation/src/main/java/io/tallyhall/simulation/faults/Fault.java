@@ -25,6 +25,8 @@ public enum Fault {
   STEADY_DELAY,
   /** A node runs for only 30 ms at a time, as seldom as every 2 s. */
   STARVED_NODE,
+  /** A node loses up to 70% of its time, in random pieces of milliseconds. */
+  ROBBED_NODE,
   PAUSE,
   /** The machine stays up, and so keeps the boot note. */
   KILL,

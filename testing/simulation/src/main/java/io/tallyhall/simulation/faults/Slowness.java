@@ -6,6 +6,7 @@ import static io.tallyhall.simulation.world.World.SECOND;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.Thief;
 import io.tallyhall.simulation.world.World;
 import java.util.function.BooleanSupplier;
 
@@ -49,6 +50,13 @@ final class Slowness {
       over[0] = true;
       gapsEnd.run();
     };
+  }
+
+  Runnable rob(Machine machine) {
+    long percent = random.between(20, 70);
+    long piece = random.scaleBetween(2 * MILLI, 40 * MILLI);
+    world.trace(() -> machine.name() + " is robbed of " + percent + "%");
+    return new Thief(world, machine, percent / 100.0, piece)::leave;
   }
 
   private void starve(Machine machine, long pause, BooleanSupplier over) {
