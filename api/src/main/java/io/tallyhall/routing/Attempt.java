@@ -45,11 +45,18 @@ final class Attempt {
   /** False if it is itself made for another caller, so that no attempt goes round in circles. */
   boolean mayBeRelayed;
 
+  /** Its caller times out by itself, and then sends an identical attempt, which may join it. */
+  boolean awaitsResend;
+
+  /** It has joined an attempt that may have acted, so no later refusal speaks for it. */
+  boolean inDoubt;
+
   /** The node that is asked to pass it on to the leader. */
   @Nullable Destination relay;
 
   State state = State.UNSENT;
   long sentId;
+  long sentNanos;
   int sweepsSinceSent;
   boolean overdue;
 
@@ -74,6 +81,15 @@ final class Attempt {
     this.direct = direct;
   }
 
+  boolean hasTimedOut(long nowNanos) {
+    return nowNanos - deadlineNanos >= 0;
+  }
+
+  /** Whether it is worth sending after its timeout, since its answer can be kept for the resend. */
+  boolean outlivesItsTimeout() {
+    return awaitsResend && Joins.isDecidedForGood(request);
+  }
+
   void join(Attempt original) {
     joinedLate = original.state != State.UNSENT && original.sentId <= beganAfterId;
     if (original.joined.isEmpty()) {
@@ -86,6 +102,10 @@ final class Attempt {
     List<Attempt> taken = joined;
     joined = List.of();
     return taken;
+  }
+
+  boolean isAwaited(long nowNanos) {
+    return !hasTimedOut(nowNanos) || joined.stream().anyMatch(it -> !it.hasTimedOut(nowNanos));
   }
 
   void markOverdue() {

@@ -30,29 +30,44 @@ final class Joins {
         && first.equals(second.firstSentAt(first.firstSentAtMs()));
   }
 
+  /** Whether every decision on this call is a {@link #lastingReplay}. */
+  static boolean isDecidedForGood(Request request) {
+    return request instanceof Request.Decide call
+        && (call.op() == Op.CHARGE || call.op() == Op.RECORD);
+  }
+
   /** What the node would have told the attempt that joined; null if only asking it can tell. */
   static @Nullable Answer share(Answer answer, Attempt original, Attempt joined) {
-    if (joined.joinedLate
-        && joined.request instanceof Request.Decide decide
-        && decide.op() == Op.COMMIT) {
-      // A report may have billed more before a late attempt began.
-      return answer instanceof Answer.Retry ? answer : null;
-    } else if (answer instanceof Answer.Allowed a) {
-      // A hold's state is current, so it may have changed before a late attempt began.
-      return a.hold() != null && joined.joinedLate
-          ? null
-          : new Answer.Allowed(a.decidedAtMs(), a.hold(), true);
+    if (answer instanceof Answer.Retry) {
+      return answer;
+    } else if (joined.joinedLate) {
+      return lastingReplay(joined.request, answer);
+    }
+    Answer replay = replay(answer);
+    boolean isAboutAnotherAge =
+        answer.status() == Status.TOO_OLD && !original.request.equals(joined.request);
+    return replay != null || isAboutAnotherAge ? replay : answer;
+  }
+
+  /**
+   * What a resend would be told however late it began; null if that can change. A hold's state is
+   * current, and a report may bill more after a commit.
+   */
+  static @Nullable Answer lastingReplay(Request request, Answer answer) {
+    boolean mayChange =
+        (request instanceof Request.Decide call && call.op() == Op.COMMIT)
+            || (answer instanceof Answer.Allowed allowed && allowed.hold() != null);
+    return mayChange ? null : replay(answer);
+  }
+
+  private static @Nullable Answer replay(Answer answer) {
+    if (answer instanceof Answer.Allowed a) {
+      return new Answer.Allowed(a.decidedAtMs(), a.hold(), true);
     } else if (answer instanceof Answer.Denied a) {
       return a.asReplay();
     } else if (answer instanceof Answer.Committed a) {
       return new Answer.Committed(a.amounts(), a.shortfall(), true, a.decidedAtMs());
-    } else if (answer instanceof Answer.Closed a) {
-      return new Answer.Closed(a.status(), true);
-    } else if (answer instanceof Answer.Retry) {
-      return answer;
     }
-    boolean isAboutAnotherAge =
-        answer.status() == Status.TOO_OLD && !original.request.equals(joined.request);
-    return joined.joinedLate || isAboutAnotherAge ? null : answer;
+    return answer instanceof Answer.Closed a ? new Answer.Closed(a.status(), true) : null;
   }
 }

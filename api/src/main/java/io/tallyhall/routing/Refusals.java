@@ -3,6 +3,7 @@ package io.tallyhall.routing;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import java.util.Locale;
 
 /** Which answers are true of one attempt only, and so cannot end a call with another in doubt. */
@@ -35,6 +36,15 @@ final class Refusals {
     return Router.unknown(
         "an earlier attempt may still take effect, though a later one was refused (%s: %s)"
             .formatted(refusal.status().name().toLowerCase(Locale.ROOT), message));
+  }
+
+  /** The answer for an attempt that is {@link Attempt#inDoubt}. */
+  static Answer afterDoubt(Request request, Answer answer) {
+    if (answer instanceof Answer.Retry retry && retry.status() != Status.UNKNOWN) {
+      String message = Router.unknown("a copy was under way, and the next was turned away").message();
+      return new Answer.Retry(Status.UNKNOWN, message, retry.retryAfterMs(), null);
+    }
+    return speaksForOneAttempt(request, answer) ? inDoubtDespite(answer) : answer;
   }
 
   /** A temporary refusal, in words that fit the request. */

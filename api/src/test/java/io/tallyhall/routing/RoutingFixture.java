@@ -74,8 +74,9 @@ final class RoutingFixture implements Transport, Scheduler {
     return Request.Decide.charge("quillbyte", key, Amounts.of("tokens", 1));
   }
 
+  /** As a resender makes it. */
   void attempt(String key, long timeoutMs) {
-    router.attempt(charge(key), charge(key).position(), timeoutMs, answers::add);
+    router.attemptForCall(charge(key), charge(key).position(), timeoutMs, answers::add);
   }
 
   void call(String key, long timeoutMs) {

@@ -67,17 +67,18 @@ class SendWindowTest {
     client.attempt("sent", 100);
     attempt(firstSentAgo("new", 0), 100);
     attempt(firstSentAgo("young", 100), 100);
-    attempt(firstSentAgo("old", 6_000), 100);
-    attempt(firstSentAgo("middling", 900), 100);
+    attempt(firstSentAgo("old", 61_000), 100);
+    attempt(firstSentAgo("middling", 6_000), 100);
+    attempt(firstSentAgo("elderly", 14_000), 100);
     attempt(decide(Op.COMMIT, "commit", 0), 100);
     client.pass(1);
-    attempt(firstSentAgo("older, but no more for that", 14_000), 100);
+    attempt(firstSentAgo("older, but no more for that", 140_000), 100);
 
     client.router.resizeWindow("a", 10);
 
     assertThat(keysSent())
         .containsExactly(
-            "sent", "commit", "old", "older, but no more for that", "middling", "young", "new");
+            "sent", "commit", "old", "older, but no more for that", "elderly", "middling", "young", "new");
   }
 
   @Test
@@ -223,7 +224,7 @@ class SendWindowTest {
   }
 
   private void attempt(Request request, long timeoutMs) {
-    client.router.attempt(request, request.position(), timeoutMs, client.answers::add);
+    client.router.attemptForCall(request, request.position(), timeoutMs, client.answers::add);
   }
 
   private List<String> keysSent() {

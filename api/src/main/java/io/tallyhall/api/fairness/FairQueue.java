@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requests that cannot start yet. Workspaces take turns. Within one, settlements go first, because
- * they free budget and memory, and then the call that was first tried longest ago. Each waits as
- * long as {@link Patience} allows. The owner bounds the size.
+ * they free budget and memory, and then the call that was first tried longest ago. The owner
+ * bounds the size.
  */
 public final class FairQueue<T> {
   private static final class Waiting<T> {
@@ -120,7 +120,6 @@ public final class FairQueue<T> {
 
   private final LongMap<Lane<T>> lanes = new LongMap<>();
   private final ArrayDeque<Lane<T>> turns = new ArrayDeque<>();
-  private final Patience patience;
   private final Consumer<T> expired;
   private int size;
 
@@ -130,8 +129,7 @@ public final class FairQueue<T> {
   /**
    * @param expired takes each item whose time has run out; it must not call this queue
    */
-  public FairQueue(Patience patience, Consumer<T> expired) {
-    this.patience = patience;
+  public FairQueue(Consumer<T> expired) {
     this.expired = expired;
   }
 
@@ -147,9 +145,9 @@ public final class FairQueue<T> {
     return size > 0 && lanes.get(workspace) != null;
   }
 
-  public void add(T item, long workspace, boolean settles, long nowNanos, long deadlineNanos) {
+  public void add(T item, long workspace, boolean settles, long nowNanos, long expiryNanos) {
     Lane<T> lane = laneOf(workspace);
-    Waiting<T> waiting = waiting(item, 0, nowNanos, deadlineNanos);
+    Waiting<T> waiting = waiting(item, nowNanos, expiryNanos);
     if (settles) {
       lane.settlements = waiting.joining(lane.settlements);
     } else {
@@ -158,9 +156,9 @@ public final class FairQueue<T> {
     size++;
   }
 
-  /** For a call that was first tried {@code ageNanos} ago, and is no settlement. */
-  public void addResend(T item, long workspace, long ageNanos, long nowNanos, long deadlineNanos) {
-    laneOf(workspace).addResend(waiting(item, ageNanos, nowNanos, deadlineNanos));
+  /** For a call that was first tried at {@code sinceNanos}, and is no settlement. */
+  public void addResend(T item, long workspace, long sinceNanos, long expiryNanos) {
+    laneOf(workspace).addResend(waiting(item, sinceNanos, expiryNanos));
     size++;
   }
 
@@ -207,9 +205,8 @@ public final class FairQueue<T> {
     }
   }
 
-  private Waiting<T> waiting(T item, long ageNanos, long nowNanos, long deadlineNanos) {
-    long keptBackNanos = patience.keptBackNanos(deadlineNanos - nowNanos);
-    var waiting = new Waiting<>(item, nowNanos - ageNanos, deadlineNanos - keptBackNanos);
+  private Waiting<T> waiting(T item, long sinceNanos, long expiryNanos) {
+    var waiting = new Waiting<>(item, sinceNanos, expiryNanos);
     noteExpiry(waiting);
     return waiting;
   }

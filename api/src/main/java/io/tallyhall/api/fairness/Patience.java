@@ -17,6 +17,11 @@ public enum Patience {
     this.usualWayNanos = usualWayNanos;
   }
 
+  /** When an attempt that begins to wait now must have left the queue. */
+  public long expiryNanos(long nowNanos, long deadlineNanos) {
+    return deadlineNanos - keptBackNanos(deadlineNanos - nowNanos);
+  }
+
   /** Of the time that an attempt has left, what it must still have when it leaves the queue. */
   public long keptBackNanos(long leftNanos) {
     return Math.min(leftNanos / 2, Math.max(leftNanos / 4, usualWayNanos));

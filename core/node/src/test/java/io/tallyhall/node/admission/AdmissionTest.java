@@ -23,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionTest {
-  private static final long PATIENT_MS = 10_000;
   private static final long INTERVAL_NANOS = 40_000_000;
   private static final Amounts ONE = Amounts.of("tokens", 1);
   private static final Answer ALLOWED = new Answer.Allowed(1, null, false);
@@ -36,70 +35,29 @@ class AdmissionTest {
 
   @Test
   void aFloodIsBoundedAndLeavesRoomForOtherWorkspaces() {
-    showGreatSpeed();
-    assertThat(flood("hot", PATIENT_MS)).isEqualTo(32_768);
-    assertThat(admission.isCrowded(PATIENT_MS)).isTrue();
-    assertThat(enter("quiet", 20)).isTrue();
-    assertThat(enter("hot", PATIENT_MS)).isFalse();
-    assertThat(admission.admits(Op.COMMIT, "hot", PATIENT_MS)).as("a commit").isTrue();
+    assertThat(flood("hot")).isEqualTo(32_768);
+    assertThat(admission.isCrowded(Admission.MOST_ROOM)).isTrue();
+    assertThat(enter("quiet")).isTrue();
+    assertThat(enter("hot")).isFalse();
+    assertThat(admission.admits(Op.COMMIT, "hot", Admission.MOST_ROOM)).as("a commit").isTrue();
     serve("hot", 2);
-    assertThat(enter("hot", PATIENT_MS)).isTrue();
+    assertThat(enter("hot")).isTrue();
   }
 
   @Test
   void changesThatWaitLeaveRoomForTheirWorkspacesDecisions() {
-    showGreatSpeed();
-    assertThat(fill(new Request.Grant("hot", "tokens", "bonus", 1), PATIENT_MS)).isNotEmpty();
-    assertThat(flood("hot", PATIENT_MS)).isEqualTo(32_768);
-  }
-
-  @Test
-  void aReadTakesNoMoreOfTheTimeThanADecision() {
-    int reads = fill(new Request.ReadUsage("hot", null), 100).size();
-
-    assertThat(reads).isEqualTo(flood("hot", 100));
-  }
-
-  /** The 20,000 charges that step aside in each interval show a quick node. */
-  @ParameterizedTest
-  @CsvSource({"CHECK, 2000, 4000", "LOOKUP, 2000, 4000", "CHARGE, 16384, 32768"})
-  void callsThatWaitElsewhereNeitherShrinkTheRoomNorCutAWindow(Op op, int window, int room) {
-    List<CallerFlow> callers = open(50);
-    Request call =
-        switch (op) {
-          case CHECK -> Request.Decide.check("hot", ONE);
-          case LOOKUP -> Request.Decide.lookup("hot", "k");
-          default -> Request.Decide.charge("hot", "k", ONE);
-        };
-    for (int interval = 0; interval < 10; interval++) {
-      callers.forEach(caller -> caller.frameRead(false));
-      List<Admission.Place> waiting = new ArrayList<>();
-      for (int i = 0; i < 20_000; i++) {
-        Admission.Place place = admission.enter(call, 100);
-        if (place != null) {
-          admission.stepAside(place);
-          waiting.add(place);
-        }
-      }
-      for (int i = 0; i < waiting.size(); i++) {
-        admission.answered(waiting.get(i), i < 100 ? ALLOWED : admission.refusal(now), 90, 10);
-      }
-      nextInterval();
-    }
-
-    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(window, 0));
-    assertThat(flood("hot", 100)).isEqualTo(room);
+    assertThat(fill(new Request.Grant("hot", "tokens", "bonus", 1))).isNotEmpty();
+    assertThat(flood("hot")).isEqualTo(32_768);
   }
 
   @Test
   void fullPagesCountByTheirRows() {
-    showGreatSpeed();
     Request page = new Request.ListHolds("lister", Position.home("lister"), 1_000);
-    List<Admission.Place> pages = fill(page, PATIENT_MS);
+    List<Admission.Place> pages = fill(page);
     assertThat(pages).hasSize(33);
-    assertThat(enter("quiet", PATIENT_MS)).isTrue();
-    admission.answered(pages.getFirst(), ALLOWED, 0, 100);
-    assertThat(fill(page, PATIENT_MS)).hasSize(1);
+    assertThat(enter("quiet")).isTrue();
+    admission.answered(pages.getFirst(), ALLOWED, 0, 0);
+    assertThat(fill(page)).hasSize(1);
   }
 
   /** Each takes about 4 KB, and a thread's calls that step aside may have a 16th of its heap. */
@@ -110,36 +68,21 @@ class AdmissionTest {
         Request.Decide.charge("w", "k", Amounts.of(64, i -> "meter" + (100 + i), _ -> 1));
     List<Admission.Place> places = new ArrayList<>();
     for (Admission.Place place;
-        places.size() < 9_999 && (place = small.enter(wide, 100)) != null; ) {
-      small.stepAside(place);
+        places.size() < 9_999 && (place = small.enter(wide)) != null; ) {
+      small.stepAside(place, 0, 0);
       places.add(place);
     }
 
     assertThat(places).hasSizeBetween(900, 1_024);
-    assertThat(small.admits(Op.CHARGE, "quiet", 100)).isTrue();
-    small.answered(places.getFirst(), ALLOWED, 0, 100);
-    assertThat(small.enter(wide, 100)).isNotNull();
+    assertThat(small.admits(Op.CHARGE, "quiet", Admission.LEAST_ROOM)).isTrue();
+    small.answered(places.getFirst(), ALLOWED, 0, 0);
+    assertThat(small.enter(wide)).isNotNull();
   }
 
   @Test
   void manyWorkspacesTogetherAreBoundedToo() {
-    showGreatSpeed();
-    long admitted = IntStream.range(0, 200_000).filter(i -> enter("w" + i, PATIENT_MS)).count();
+    long admitted = IntStream.range(0, 200_000).filter(i -> enter("w" + i)).count();
     assertThat(admitted).isBetween(32_768L, 65_536L);
-  }
-
-  @Test
-  void aCallerIsLetInOnlyIfTheNodeHasShownThatItCanAnswerInTime() {
-    assertThat(flood("hot", 100)).isEqualTo(4_000);
-    assertThat(flood("hot", 200)).isEqualTo(4_000);
-    serve("hot", 8_000);
-    nextInterval();
-    assertThat(flood("hot", 100)).as("at 200 answers a millisecond").isEqualTo(20_000);
-  }
-
-  @Test
-  void patientCallersGetNoQueueLongerThanHalfASecond() {
-    assertThat(flood("hot", PATIENT_MS)).isEqualTo(20_000);
   }
 
   @Test
@@ -172,8 +115,8 @@ class AdmissionTest {
 
     assertThat(admission.expect(now, 120_000, 200)).isTrue();
 
-    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(6_000, 8_000));
-    assertThat(flood("hot", 100)).isEqualTo(12_000);
+    assertThat(callers.getFirst().update().paceMicros()).isEqualTo(8_000);
+    assertThat(admission.credit.answeredIn(100)).isEqualTo(12_000);
   }
 
   @Test
@@ -246,153 +189,7 @@ class AdmissionTest {
     IntStream.range(0, 800).forEach(_ -> callers.getFirst().frameRead(false));
     cpuNanos += INTERVAL_NANOS * 9 / 10;
     nextInterval();
-    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(2_000, 1_000));
-  }
-
-  @Test
-  void aFloodOfRefusalsCutsEveryWindowToAnEqualShareAndCalmLetsThemGrowBack() {
-    List<CallerFlow> callers = open(50);
-    CallerFlow first = callers.getFirst();
-    assertThat(first.update()).isEqualTo(new FlowControl(2_000, 0));
-    assertThat(first.update()).as("nothing new").isNull();
-
-    callers.forEach(caller -> caller.frameRead(false));
-    long admitted = flood("hot", 100);
-    nextInterval();
-    assertThat(first.update()).isEqualTo(new FlowControl(40, 0));
-
-    Answer refusal = admission.refusal(now);
-    for (int i = 0; i < admitted; i++) {
-      answer("hot", refusal, 0);
-    }
-    for (int i = 0; i < 150; i++) {
-      callers.forEach(caller -> caller.frameRead(false));
-      nextInterval();
-    }
-    assertThat(first.update()).isEqualTo(new FlowControl(2_000, 0));
-  }
-
-  @Test
-  void callersThatFallSilentInAStallKeepTheirPartOfTheRoom() {
-    List<CallerFlow> callers = open(50);
-    callers.forEach(caller -> caller.frameRead(false));
-    flood("hot", 100);
-    nextInterval();
-
-    callers.getFirst().frameRead(false);
-    flood("hot", 100);
-    nextInterval();
-
-    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(40, 0));
-  }
-
-  @Test
-  void aCallerWhoseSocketStaysBehindHasItsWindowCutAndIsNotRefusedIfItObeys() {
-    CallerFlow caller = open(1).getFirst();
-    IntStream.range(0, 100).forEach(_ -> caller.frameRead(true));
-    assertThat(caller.update().window()).as("one burst").isGreaterThan(1_000);
-
-    for (int overloads = 0; overloads < 10; overloads++) {
-      stayBehind(caller, 2);
-      assertThat(caller.update().window()).isEqualTo(4);
-      assertThat(caller.isFarBehind(1)).isFalse();
-      caller.frameRead(false);
-      assertThat(caller.update().window()).isGreaterThan(4);
-    }
-  }
-
-  @Test
-  void aCallerBeyondItsWindowIsFarBehindFromAQuarterOfItsPatienceUntilItsSocketIsEmpty() {
-    CallerFlow caller = open(1).getFirst();
-    stayBehind(caller, 4);
-    assertThat(caller.isFarBehind(250)).isTrue();
-    assertThat(caller.isFarBehind(2_000)).isFalse();
-
-    for (int floods = 0; floods < 100; floods++) {
-      caller.frameRead(false);
-      stayBehind(caller, 1);
-      assertThat(caller.isFarBehind(1)).as("one burst").isFalse();
-      stayBehind(caller, 1);
-      assertThat(caller.isFarBehind(250)).isTrue();
-    }
-
-    caller.frameRead(false);
-    IntStream.range(0, 125).forEach(_ -> nextInterval());
-    stayBehind(caller, 2);
-    assertThat(caller.isFarBehind(250)).as("trusted again").isFalse();
-  }
-
-  @Test
-  void aFewRefusalsOfImpatientCallersCutNoWindow() {
-    List<CallerFlow> callers = open(50);
-    callers.forEach(caller -> caller.frameRead(false));
-    IntStream.range(0, 1_000).forEach(_ -> enter("hot", 100));
-    assertThat(enter("hot", 1)).isFalse();
-    serve("hot", 1_000);
-    nextInterval();
-    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(2_000, 0));
-  }
-
-  @Test
-  void aCrowdedNodeLeavesABusyCallerItsPartOfTheCalls() {
-    List<CallerFlow> callers = open(50);
-    callers.forEach(caller -> caller.frameRead(false));
-    CallerFlow busy = callers.getFirst();
-    IntStream.range(0, 800).forEach(_ -> busy.requestRead(100));
-    IntStream.range(0, 2_000).forEach(_ -> enter("hot", 100));
-    nextInterval();
-    busy.requestRead(100);
-
-    assertThat(busy.update().window()).isBetween(950, 1_050);
-    assertThat(callers.getLast().update().window()).isEqualTo(40);
-  }
-
-  @Test
-  void theRoomFallsOnlyIfTheNodeBothDropsAttemptsAndServesSlowly() {
-    assertThat(roomAfterAnInterval(100, 5)).as("a stalled range").isEqualTo(4_000);
-    assertThat(roomAfterAnInterval(0, 60)).as("a slow disk").isEqualTo(4_000);
-    assertThat(roomAfterAnInterval(100, 60)).isEqualTo(3_200);
-    IntStream.range(0, 12).forEach(_ -> nextInterval());
-    assertThat(roomAfterAnInterval(0, 5)).isEqualTo(4_000);
-  }
-
-  @Test
-  void aCallerBeyondItsWindowJoinsOnlyAShortQueueOnceItCouldHaveHeardOfTheCut() {
-    List<CallerFlow> callers = open(50);
-    CallerFlow first = callers.getFirst();
-    first.update();
-    callers.forEach(caller -> caller.frameRead(false));
-    IntStream.range(0, 2).forEach(_ -> nextInterval());
-    flood("hot", 100);
-    int window = first.update().window();
-
-    assertThat(first.timeToQueueMs(100, window + 1)).isEqualTo(100);
-    IntStream.range(0, 2).forEach(_ -> nextInterval());
-    assertThat(first.timeToQueueMs(100, window)).isEqualTo(100);
-    assertThat(first.timeToQueueMs(100, window + 1)).isEqualTo(25);
-  }
-
-  /** For callers of 100 ms, of whom 100 are served after that wait. */
-  private long roomAfterAnInterval(int dropped, long waitedMs) {
-    for (int i = 0; i < 100 + dropped; i++) {
-      enter("hot", 100);
-      answer("hot", i < dropped ? admission.refusal(now) : ALLOWED, waitedMs);
-    }
-    nextInterval();
-    int room = 0;
-    for (; !admission.isCrowded(100); room++) {
-      enter("hot", 100);
-    }
-    var redirect = new Answer.Retry(Status.MOVING, "moving", 0, null);
-    IntStream.range(0, room).forEach(_ -> answer("hot", redirect, 0));
-    return room;
-  }
-
-  private void stayBehind(CallerFlow caller, int intervals) {
-    for (int i = 0; i < intervals; i++) {
-      nextInterval();
-      caller.frameRead(true);
-    }
+    assertThat(callers.getFirst().update().paceMicros()).isEqualTo(1_000);
   }
 
   private List<CallerFlow> open(int count) {
@@ -416,38 +213,27 @@ class AdmissionTest {
     return paceMicros;
   }
 
-  private void showGreatSpeed() {
-    for (int i = 0; i < 100; i++) {
-      serve("fast", (int) IntStream.range(0, 1_000).filter(_ -> enter("fast", 100)).count());
-    }
-    nextInterval();
-  }
-
   private void nextInterval() {
     now += INTERVAL_NANOS;
     admission.adapt(now);
   }
 
-  private long flood(String workspace, long timeoutMs) {
-    return IntStream.range(0, 100_000).filter(_ -> enter(workspace, timeoutMs)).count();
+  private long flood(String workspace) {
+    return IntStream.range(0, 100_000).filter(_ -> enter(workspace)).count();
   }
 
-  private boolean enter(String workspace, long timeoutMs) {
-    Admission.Place place = admission.enter(Request.Decide.charge(workspace, "k", ONE), timeoutMs);
+  private boolean enter(String workspace) {
+    Admission.Place place = admission.enter(Request.Decide.charge(workspace, "k", ONE));
     return place != null && underWay.computeIfAbsent(workspace, _ -> new ArrayDeque<>()).add(place);
   }
 
-  private List<Admission.Place> fill(Request request, long timeoutMs) {
-    return Stream.generate(() -> admission.enter(request, timeoutMs))
+  private List<Admission.Place> fill(Request request) {
+    return Stream.generate(() -> admission.enter(request))
         .takeWhile(Objects::nonNull)
         .toList();
   }
 
-  private void answer(String workspace, Answer answer, long waitedMs) {
-    admission.answered(underWay.get(workspace).remove(), answer, waitedMs, 100 - waitedMs);
-  }
-
   private void serve(String workspace, int attempts) {
-    IntStream.range(0, attempts).forEach(_ -> answer(workspace, ALLOWED, 0));
+    IntStream.range(0, attempts).forEach(_ -> admission.answered(underWay.get(workspace).remove(), ALLOWED, 0, 0));
   }
 }

@@ -4,6 +4,8 @@ import static io.tallyhall.node.admission.VirtualTime.MS;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FlowControl;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -33,14 +35,16 @@ final class FixedCapacityNode {
     MOVING
   }
 
-  private static final long ONE_WAY_NANOS = 2 * MS;
-  private static final long COMMIT_NANOS = 12 * MS;
+  private static final Answer.HoldView OPEN = new Answer.HoldView(HoldState.OPEN, 9);
 
   /** In decisions, for an attempt that had passed the admission. */
   private static final double COST_OF_A_REFUSAL = 0.3;
 
   Trouble trouble = Trouble.NONE;
   double decisionsPerMs;
+  long oneWayNanos = 2 * MS;
+  long commitNanos = 12 * MS;
+  long callsRead;
   long refusedAtTheEdge;
   long refusedInside;
 
@@ -76,7 +80,8 @@ final class FixedCapacityNode {
         credit >= 1 && (next = backlog.poll(time.nanos(), _ -> true)) != null; ) {
       RangeAttempt started = next;
       credit--;
-      time.after(COMMIT_NANOS, () -> started.reply(new Answer.Allowed(1, null, false)));
+      boolean holds = ((Request.Decide) next.request()).op() == Op.RESERVE;
+      time.after(commitNanos, () -> started.reply(new Answer.Allowed(1, holds ? OPEN : null, false)));
     }
   }
 
@@ -103,7 +108,7 @@ final class FixedCapacityNode {
       List<Runnable> frame = gathered;
       gathered = new ArrayList<>();
       lastSentNanos = time.nanos();
-      time.after(ONE_WAY_NANOS, () -> frame.forEach(Runnable::run));
+      time.after(oneWayNanos, () -> frame.forEach(Runnable::run));
     }
   }
 
@@ -134,11 +139,23 @@ final class FixedCapacityNode {
         answer(id, new Answer.Routes(List.of()));
         return;
       }
-      Admission.Place place = admission.enter(request, timeoutMs);
+      callsRead++;
+      Admission.Place place = admission.enter(request);
       if (place != null) {
-        long deadline = now + timeoutMs * MS;
         var attempt =
-            RangeAttempt.of(request, at, deadline, it -> leave(id, place, it, now, deadline));
+            new RangeAttempt(request, at, now + timeoutMs * MS) {
+              private long queuedNanos;
+
+              @Override
+              public void queued(long nanos) {
+                queuedNanos += nanos;
+              }
+
+              @Override
+              public void reply(Answer answer) {
+                leave(id, place, answer, now, queuedNanos);
+              }
+            };
         if (trouble == Trouble.MOVING) {
           attempt.reply(returns.refusal(Status.MOVING, "moving", now, now));
         } else {
@@ -150,13 +167,11 @@ final class FixedCapacityNode {
       }
     }
 
-    private void leave(
-        long id, Admission.Place place, Answer answer, long cameNanos, long deadlineNanos) {
+    private void leave(long id, Admission.Place place, Answer answer, long cameNanos, long queuedNanos) {
       if (trouble == Trouble.FROZEN) {
-        unread.add(() -> leave(id, place, answer, cameNanos, deadlineNanos));
+        unread.add(() -> leave(id, place, answer, cameNanos, queuedNanos));
       } else {
-        long now = time.nanos();
-        admission.answered(place, answer, now - cameNanos, deadlineNanos - now);
+        admission.answered(place, answer, time.nanos() - cameNanos, queuedNanos);
         answer(id, answer);
       }
     }

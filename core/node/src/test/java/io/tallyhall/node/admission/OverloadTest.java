@@ -8,7 +8,6 @@ import io.tallyhall.node.admission.RetryingCallers.Retry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 200 callers and one node, in virtual time. Rates are in calls a millisecond. */
 class OverloadTest {
@@ -27,6 +26,23 @@ class OverloadTest {
 
     assertThat(callers.worstSecondMs(0.99)).isLessThan(330);
     assertThat(node.refusedAtTheEdge + node.refusedInside).isLessThan(20_000);
+  }
+
+  /** A reserve's late answer is of no use, so it must be sent only while it can be in time. */
+  @Test
+  void slowCommitsAndASmallShortageCostLittleMoreThanTheirBacklog() {
+    callers.reserves = true;
+    run(1_000, 135);
+    node.decisionsPerMs = 120;
+    node.commitNanos = 40 * MS;
+    node.oneWayNanos = 8 * MS;
+    run(2_000, 135);
+    node.decisionsPerMs = 200;
+    runOut(500, 135);
+
+    assertThat(callers.worstSecondMs(0.99)).isLessThan(700);
+    assertThat(callers.refusals).isLessThan(1_000);
+    assertThat(node.callsRead).as("each about once").isLessThan(3_500 * 136);
   }
 
   @Test
@@ -64,15 +80,12 @@ class OverloadTest {
     int stallEndMs = nowMs;
     runOut(6_000, 100);
 
-    assertThat(callers.lastLateMs() - stallEndMs).isLessThan(5_000);
+    assertThat(callers.lastLateMs() - stallEndMs).isLessThan(2_500);
     assertThat(node.refusedAtTheEdge + node.refusedInside).isLessThan(100_000);
   }
 
   /** If they were served in their order, no charge would wait much longer than the outage. */
   @Test
-  @ExpectedToFail(
-      value = "new calls overtake those that pause between attempts",
-      withExceptions = AssertionError.class)
   void afterAnOutageOfFiveSecondsANodeWithAFifthToSpareMeetsADeadlineOfFifteen() {
     callers = callers(250, Retry.BACKOFF);
     node.decisionsPerMs = 1.25;

@@ -30,6 +30,11 @@ final class RetryingCallers {
   private static final long WORKSPACE = Position.home("w").workspace();
   private static final Amounts AMOUNTS = Amounts.of("tokens", 1);
 
+  /** Whether two in five of the other calls than commits open a hold. */
+  boolean reserves;
+
+  long refusals;
+
   private final VirtualTime time;
   private final long timeoutMs;
   private final Retry retry;
@@ -60,7 +65,8 @@ final class RetryingCallers {
       waitsMsBySecond.add(new ArrayList<>());
     }
     for (int i = 0; i < calls; i++) {
-      new Call(random.nextInt(4) == 0 ? Op.COMMIT : Op.CHARGE).send();
+      Op op = random.nextInt(4) == 0 ? Op.COMMIT : Op.CHARGE;
+      new Call(op == Op.CHARGE && reserves && random.nextInt(5) < 2 ? Op.RESERVE : op).send();
     }
     undecided += calls;
     mostUndecided = Math.max(mostUndecided, undecided);
@@ -97,7 +103,7 @@ final class RetryingCallers {
     private int failures;
 
     Call(Op op) {
-      request = new Request.Decide(op, "w", "k", AMOUNTS, 0, false, time.wallMillis());
+      request = new Request.Decide(op, "w", "k", AMOUNTS, op == Op.RESERVE ? 1_000 : 0, false, time.wallMillis());
     }
 
     void send() {
@@ -120,6 +126,7 @@ final class RetryingCallers {
       @Override
       public void answered(Answer answer) {
         if (answer instanceof Answer.Retry refusal) {
+          refusals += over ? 0 : 1;
           fail(refusal.retryAfterMs());
         } else if (!over) {
           over = true;

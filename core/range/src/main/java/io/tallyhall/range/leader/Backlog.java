@@ -24,7 +24,7 @@ public final class Backlog {
 
   /** {@code refuse} takes each call that has waited for as long as its caller can. */
   public Backlog(Consumer<RangeAttempt> refuse) {
-    calls = new FairQueue<>(Patience.IN_NODE, call -> refuse.accept(call.attempt()));
+    calls = new FairQueue<>(call -> refuse.accept(call.attempt()));
   }
 
   boolean isEmpty() {
@@ -37,13 +37,18 @@ public final class Backlog {
 
   void add(RangeAttempt attempt, long nowNanos, TimeGate.Question question, boolean gateIsClosed) {
     Request request = attempt.request();
-    long deadline = Math.min(attempt.deadlineNanos(), nowNanos + ProposalPipeline.MAX_WAIT_NANOS);
-    calls.add(
-        new Waiting(attempt, nowNanos, question, gateIsClosed),
-        request.turnAt(attempt.position()),
-        request.settles(),
-        nowNanos,
-        deadline + (gateIsClosed ? LONGEST_AT_GATE_NANOS : 0));
+    long latest = nowNanos + ProposalPipeline.MAX_WAIT_NANOS;
+    long deadline = Math.min(attempt.deadlineNanos(), latest);
+    long expiry =
+        Patience.IN_NODE.expiryNanos(nowNanos, deadline + (gateIsClosed ? LONGEST_AT_GATE_NANOS : 0));
+    Waiting call = new Waiting(attempt, nowNanos, question, gateIsClosed);
+    long turn = request.turnAt(attempt.position());
+    if (request.settles() || deadline == latest || gateIsClosed) {
+      calls.add(call, turn, request.settles(), nowNanos, expiry);
+    } else {
+      // The earliest deadline goes first, so a call that can wait makes way for one that cannot.
+      calls.addResend(call, turn, nowNanos - (latest - deadline), expiry);
+    }
   }
 
   /** The next call to start, refusing on the way those that have waited too long. */
@@ -52,9 +57,11 @@ public final class Backlog {
     if (next == null) {
       return null;
     }
-    return next.metClosedGate()
-        ? next.attempt().postponed(next.question().heldUntil(nowNanos) - next.sinceNanos())
-        : next.attempt();
+    if (next.metClosedGate()) {
+      return next.attempt().postponed(next.question().heldUntil(nowNanos) - next.sinceNanos());
+    }
+    next.attempt().queued(nowNanos - next.sinceNanos());
+    return next.attempt();
   }
 
   public List<RangeAttempt> takeAll() {

@@ -57,6 +57,9 @@ public abstract class RangeAttempt {
    */
   public void stepAside() {}
 
+  /** It has waited that long for the thread or the log, and now starts. */
+  public void queued(long nanos) {}
+
   /** If so, it gets no second chance to pass as a replay. */
   boolean hasBeenAtTheGate() {
     return false;

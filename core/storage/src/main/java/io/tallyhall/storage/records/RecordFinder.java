@@ -50,7 +50,7 @@ final class RecordFinder {
   private final Clock clock;
   private final FairShares shares = new FairShares(COUNTER_BITS);
   private final Queue<Read> expired = new ArrayDeque<>();
-  private final FairQueue<Read> waiting = new FairQueue<>(Patience.IN_NODE, expired::add);
+  private final FairQueue<Read> waiting = new FairQueue<>(expired::add);
   private int jobs;
   private long reads;
 
@@ -161,7 +161,7 @@ final class RecordFinder {
         read.turn(),
         false,
         now,
-        Math.min(read.lookup().deadlineNanos(), now + FOR_EVER_NANOS));
+        Patience.IN_NODE.expiryNanos(now, Math.min(read.lookup().deadlineNanos(), now + FOR_EVER_NANOS)));
     // Waking a thread costs more than a cached read, so reads gather while a job is under way.
     if (jobs == 0 || (jobs < MOST_JOBS && waiting.size() >= READS_PER_JOB)) {
       submitWaiting();

@@ -4,6 +4,7 @@ import static io.tallyhall.simulation.world.World.MILLI;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.simulation.history.History;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Callers {
   private static final int COUNT = 3;
   private static final long MAX_TIMEOUT_MS = 3_000;
+
+  private static final int IMPATIENT_TRIES = 3;
+  private static final long KEPT_QUEUED_NANOS = 1_200 * MILLI;
 
   /** A call under way. */
   private static final class Pending {
@@ -60,12 +64,35 @@ final class Callers {
     if (request instanceof Request.Decide decide && random.chance(0.15)) {
       // An identical copy from the same caller can join the first, sent or not.
       Request same = decide.firstSentAtMs() == 0 ? decide.firstSentAt(world.epochMillis()) : decide;
+      Pending first = new Pending(same);
       Pending copy = new Pending(same);
+      pending.add(first);
       pending.add(copy);
-      callOnce(caller, new Pending(same), done);
-      world.after(random.scaleBetween(1, 50 * MILLI), () -> callOnce(caller, copy, _ -> {}));
+      if (isResentUnchanged(decide) && random.chance(0.5)) {
+        tryImpatiently(caller, copy, IMPATIENT_TRIES);
+        world.after(random.scaleBetween(1, 50 * MILLI), () -> callOnce(random.pick(callers), first, done));
+      } else {
+        callOnce(caller, first, done);
+        world.after(random.scaleBetween(1, 50 * MILLI), () -> callOnce(caller, copy, _ -> {}));
+      }
     } else {
       callOnce(caller, new Pending(request), done);
+    }
+  }
+
+  private static boolean isResentUnchanged(Request.Decide call) {
+    return call.op().takesBudget() || call.op() == Op.COMMIT;
+  }
+
+  /** Each try may join the last, take its place in the queue, or find its answer kept. */
+  private void tryImpatiently(SimulatedCaller caller, Pending call, int tries) {
+    long timeoutMs = random.scaleBetween(1, 100);
+    caller.tryOnce(call.request, timeoutMs);
+    if (tries > 1) {
+      long pause = timeoutMs * MILLI + random.scaleBetween(1, 500 * MILLI);
+      world.after(pause, () -> tryImpatiently(caller, call, tries - 1));
+    } else {
+      world.after(KEPT_QUEUED_NANOS, () -> pending.remove(call));
     }
   }
 

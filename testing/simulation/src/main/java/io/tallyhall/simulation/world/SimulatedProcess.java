@@ -180,7 +180,7 @@ public final class SimulatedProcess implements Clock {
             ? ofDecisions
             : ofOtherCalls;
     admission.adapt(nanos());
-    Admission.Place place = admission.enter(request, timeoutMs);
+    Admission.Place place = admission.enter(request);
     if (place == null) {
       node().noteRefusals(request instanceof Request.OnWorkspace named ? named.workspace() : "", 1);
       caller.accept(admission.refusal(nanos()));
@@ -190,10 +190,17 @@ public final class SimulatedProcess implements Clock {
     long deadline = came + timeoutMs * MILLI;
     RangeAttempt call =
         new RangeAttempt(request, request.position(), deadline) {
+          private long queuedNanos;
+
           @Override
           public void stepAside() {
             machine.release().leaderCalled();
-            admission.stepAside(place);
+            admission.stepAside(place, nanos() - came, queuedNanos);
+          }
+
+          @Override
+          public void queued(long nanos) {
+            queuedNanos += nanos;
           }
 
           @Override
@@ -204,7 +211,7 @@ public final class SimulatedProcess implements Clock {
 
           @Override
           public void reply(Answer answer) {
-            admission.answered(place, answer, nanos() - came, deadline - nanos());
+            admission.answered(place, answer, nanos() - came, queuedNanos);
             caller.accept(answer);
           }
         };

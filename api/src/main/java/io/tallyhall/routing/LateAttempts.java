@@ -1,0 +1,55 @@
+package io.tallyhall.routing;
+
+import io.tallyhall.routing.Attempt.State;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Unsent attempts that can no longer count on an answer in time, and whose callers will resend.
+ * Those whose answers can be kept get the room that no other attempt wants, so a node neither idles
+ * while callers pause, nor works for callers who may have left while others wait. The rest end at
+ * their timeouts, since a sooner refusal would only lengthen their callers' backoff.
+ */
+final class LateAttempts {
+  /** The longest pause of a usual backoff. */
+  private static final long KEPT_PAST_DEADLINE_NANOS = 1_000_000_000;
+
+  private final ArrayDeque<Attempt> shortOfTime = new ArrayDeque<>();
+  private final ArrayDeque<Attempt> timedOut = new ArrayDeque<>();
+
+  boolean isEmpty() {
+    return shortOfTime.isEmpty() && timedOut.isEmpty();
+  }
+
+  void add(Attempt attempt) {
+    (attempt.outlivesItsTimeout() ? timedOut : shortOfTime).add(attempt);
+  }
+
+  @Nullable Attempt poll() {
+    return timedOut.poll();
+  }
+
+  void takeIf(Predicate<Attempt> leaves, List<Attempt> taken) {
+    shortOfTime.removeIf(attempt -> leaves.test(attempt) && taken.add(attempt));
+    timedOut.removeIf(attempt -> leaves.test(attempt) && taken.add(attempt));
+  }
+
+  void expire(long nowNanos, Consumer<Attempt> ended) {
+    shortOfTime.removeIf(
+        attempt -> {
+          boolean ends = attempt.hasTimedOut(nowNanos);
+          if (ends) {
+            ended.accept(attempt);
+          }
+          return ends;
+        });
+    while (!timedOut.isEmpty()
+        && (timedOut.element().state == State.WITHDRAWN
+            || timedOut.element().hasTimedOut(nowNanos - KEPT_PAST_DEADLINE_NANOS))) {
+      ended.accept(timedOut.remove());
+    }
+  }
+}
