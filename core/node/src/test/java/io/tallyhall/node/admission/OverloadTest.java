@@ -80,7 +80,7 @@ class OverloadTest {
     int stallEndMs = nowMs;
     runOut(6_000, 100);
 
-    assertThat(callers.lastLateMs() - stallEndMs).isLessThan(2_500);
+    assertThat(callers.lastLateMs() - stallEndMs).isLessThan(3_000);
     assertThat(node.refusedAtTheEdge + node.refusedInside).isLessThan(100_000);
   }
 

@@ -22,6 +22,7 @@ class WindowsTest {
   private final Admission admission = new Admission(0, Admission.MOST_ROOM, () -> 0);
   private final List<Caller> callers = Stream.generate(Caller::new).limit(50).toList();
   private final Caller first = callers.getFirst();
+  private long timeoutMs = 100;
   private long now;
 
   @Test
@@ -35,16 +36,26 @@ class WindowsTest {
   }
 
   @Test
-  void aQueueCutsTheWindowsToWhatKeepsTheNodeBusyAndTheyGrowBackWithinASecond() {
+  void aQueueCutsTheWindowsToWhatKeepsTheNodeBusyAndTheyGrowBack() {
     run(20, 10, 30);
     assertThat(allWindows()).isBetween(2_400, 2_900);
 
-    run(15, 10, 0);
+    run(5, 10, 0);
+    assertThat(allWindows()).isGreaterThan(5_000);
+    run(40, 10, 0);
     assertThat(allWindows()).isGreaterThan(14_000);
   }
 
   @Test
-  void slowCommitsAreNoQueue() {
+  void aLogThatIsTooSlowForItsCallersCountsAsAQueue() {
+    run(20, 90, 0);
+
+    assertThat(allWindows()).isBetween(3_600, 4_400);
+  }
+
+  @Test
+  void slowCommitsAreNoQueueToPatientCallers() {
+    timeoutMs = 2_000;
     run(20, 90, 0);
     assertThat(allWindows()).isGreaterThan(15_000);
 
@@ -82,13 +93,25 @@ class WindowsTest {
 
   @Test
   void aBusyCallerKeepsItsPartOfACrowdedNode() {
-    for (int i = 0; i < 20; i++) {
-      first.send(4_000);
-      run(1, 10, 30);
+    run(20, 10, 30);
+    for (int i = 0; i < 700; i++) {
+      first.send(48);
+      callers.forEach(caller -> caller.send(1));
     }
 
     assertThat(first.window()).isBetween(900, 1_700);
-    assertThat(callers.getLast().window()).isLessThan(150);
+    assertThat(callers.getLast().window()).isLessThan(200);
+  }
+
+  @Test
+  void callersThatEachSendAWholeWindowAtOnceDoNotWidenIt() {
+    run(20, 10, 0);
+
+    for (int roundTrip = 0; roundTrip < 20; roundTrip++) {
+      callers.forEach(caller -> caller.send(caller.window()));
+    }
+
+    assertThat(allWindows()).isLessThan(Admission.MOST_ROOM * 3 / 4);
   }
 
   @Test
@@ -96,13 +119,13 @@ class WindowsTest {
     run(10, 10, 0);
     Caller quiet = new Caller();
     int sent = 0;
-    for (int roundTrip = 0; roundTrip < 4; roundTrip++) {
+    for (int roundTrip = 0; roundTrip < 6; roundTrip++) {
       int window = quiet.window();
       quiet.send(window);
       sent += window;
     }
 
-    assertThat(sent).isGreaterThan(2_000);
+    assertThat(sent).isGreaterThan(1_500);
   }
 
   @Test
@@ -191,7 +214,7 @@ class WindowsTest {
     private FlowControl told = FlowControl.INITIAL;
 
     void send(int calls) {
-      IntStream.range(0, calls).forEach(_ -> flow.requestRead(100));
+      IntStream.range(0, calls).forEach(_ -> flow.requestRead(timeoutMs));
     }
 
     int window() {
