@@ -41,7 +41,8 @@ final class Refusals {
   /** The answer for an attempt that is {@link Attempt#inDoubt}. */
   static Answer afterDoubt(Request request, Answer answer) {
     if (answer instanceof Answer.Retry retry && retry.status() != Status.UNKNOWN) {
-      String message = Router.unknown("a copy was under way, and the next was turned away").message();
+      String message =
+          Router.unknown("a copy was under way, and the next was turned away").message();
       return new Answer.Retry(Status.UNKNOWN, message, retry.retryAfterMs(), null);
     }
     return speaksForOneAttempt(request, answer) ? inDoubtDespite(answer) : answer;

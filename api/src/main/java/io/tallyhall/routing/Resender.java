@@ -151,7 +151,8 @@ public final class Resender {
   }
 
   private void route(Request request, Call call, long remainingMs, AttemptListener listener) {
-    router.attemptForCall(request, call.position, Math.min(remainingMs, ATTEMPT_TIMEOUT_MS), listener);
+    router.attemptForCall(
+        request, call.position, Math.min(remainingMs, ATTEMPT_TIMEOUT_MS), listener);
   }
 
   private void resend(Call call, Answer.Retry retry) {

@@ -78,7 +78,14 @@ class SendWindowTest {
 
     assertThat(keysSent())
         .containsExactly(
-            "sent", "commit", "old", "older, but no more for that", "elderly", "middling", "young", "new");
+            "sent",
+            "commit",
+            "old",
+            "older, but no more for that",
+            "elderly",
+            "middling",
+            "young",
+            "new");
   }
 
   @Test

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requests that cannot start yet. Workspaces take turns. Within one, settlements go first, because
- * they free budget and memory, and then the call that was first tried longest ago. The owner
- * bounds the size.
+ * they free budget and memory, and then the call that was first tried longest ago. The owner bounds
+ * the size.
  */
 public final class FairQueue<T> {
   private static final class Waiting<T> {

@@ -8,7 +8,6 @@ import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,8 +18,6 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionTest {
   private static final long INTERVAL_NANOS = 40_000_000;
@@ -67,8 +64,7 @@ class AdmissionTest {
     Request wide =
         Request.Decide.charge("w", "k", Amounts.of(64, i -> "meter" + (100 + i), _ -> 1));
     List<Admission.Place> places = new ArrayList<>();
-    for (Admission.Place place;
-        places.size() < 9_999 && (place = small.enter(wide)) != null; ) {
+    for (Admission.Place place; places.size() < 9_999 && (place = small.enter(wide)) != null; ) {
       small.stepAside(place, 0, 0);
       places.add(place);
     }
@@ -228,12 +224,11 @@ class AdmissionTest {
   }
 
   private List<Admission.Place> fill(Request request) {
-    return Stream.generate(() -> admission.enter(request))
-        .takeWhile(Objects::nonNull)
-        .toList();
+    return Stream.generate(() -> admission.enter(request)).takeWhile(Objects::nonNull).toList();
   }
 
   private void serve(String workspace, int attempts) {
-    IntStream.range(0, attempts).forEach(_ -> admission.answered(underWay.get(workspace).remove(), ALLOWED, 0, 0));
+    IntStream.range(0, attempts)
+        .forEach(_ -> admission.answered(underWay.get(workspace).remove(), ALLOWED, 0, 0));
   }
 }

@@ -81,7 +81,8 @@ final class FixedCapacityNode {
       RangeAttempt started = next;
       credit--;
       boolean holds = ((Request.Decide) next.request()).op() == Op.RESERVE;
-      time.after(commitNanos, () -> started.reply(new Answer.Allowed(1, holds ? OPEN : null, false)));
+      time.after(
+          commitNanos, () -> started.reply(new Answer.Allowed(1, holds ? OPEN : null, false)));
     }
   }
 
@@ -167,7 +168,8 @@ final class FixedCapacityNode {
       }
     }
 
-    private void leave(long id, Admission.Place place, Answer answer, long cameNanos, long queuedNanos) {
+    private void leave(
+        long id, Admission.Place place, Answer answer, long cameNanos, long queuedNanos) {
       if (trouble == Trouble.FROZEN) {
         unread.add(() -> leave(id, place, answer, cameNanos, queuedNanos));
       } else {

@@ -103,7 +103,9 @@ final class RetryingCallers {
     private int failures;
 
     Call(Op op) {
-      request = new Request.Decide(op, "w", "k", AMOUNTS, op == Op.RESERVE ? 1_000 : 0, false, time.wallMillis());
+      request =
+          new Request.Decide(
+              op, "w", "k", AMOUNTS, op == Op.RESERVE ? 1_000 : 0, false, time.wallMillis());
     }
 
     void send() {

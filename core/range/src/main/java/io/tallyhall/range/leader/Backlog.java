@@ -40,7 +40,8 @@ public final class Backlog {
     long latest = nowNanos + ProposalPipeline.MAX_WAIT_NANOS;
     long deadline = Math.min(attempt.deadlineNanos(), latest);
     long expiry =
-        Patience.IN_NODE.expiryNanos(nowNanos, deadline + (gateIsClosed ? LONGEST_AT_GATE_NANOS : 0));
+        Patience.IN_NODE.expiryNanos(
+            nowNanos, deadline + (gateIsClosed ? LONGEST_AT_GATE_NANOS : 0));
     Waiting call = new Waiting(attempt, nowNanos, question, gateIsClosed);
     long turn = request.turnAt(attempt.position());
     if (request.settles() || deadline == latest || gateIsClosed) {

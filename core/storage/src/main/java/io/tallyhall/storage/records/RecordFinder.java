@@ -161,7 +161,8 @@ final class RecordFinder {
         read.turn(),
         false,
         now,
-        Patience.IN_NODE.expiryNanos(now, Math.min(read.lookup().deadlineNanos(), now + FOR_EVER_NANOS)));
+        Patience.IN_NODE.expiryNanos(
+            now, Math.min(read.lookup().deadlineNanos(), now + FOR_EVER_NANOS)));
     // Waking a thread costs more than a cached read, so reads gather while a job is under way.
     if (jobs == 0 || (jobs < MOST_JOBS && waiting.size() >= READS_PER_JOB)) {
       submitWaiting();

@@ -70,7 +70,8 @@ final class Callers {
       pending.add(copy);
       if (isResentUnchanged(decide) && random.chance(0.5)) {
         tryImpatiently(caller, copy, IMPATIENT_TRIES);
-        world.after(random.scaleBetween(1, 50 * MILLI), () -> callOnce(random.pick(callers), first, done));
+        world.after(
+            random.scaleBetween(1, 50 * MILLI), () -> callOnce(random.pick(callers), first, done));
       } else {
         callOnce(caller, first, done);
         world.after(random.scaleBetween(1, 50 * MILLI), () -> callOnce(caller, copy, _ -> {}));
