@@ -11,8 +11,8 @@ class RehearsalTest {
   @Test
   void itReachesSplitsAMoveAndEveryCommonAnswer() throws IOException {
     Rehearsal.Outcome outcome = Rehearsal.run(() -> true);
-    assertThat(outcome.replies()).hasSize(11).noneMatch(AdminReply.Failed.class::isInstance);
-    var slices = (AdminReply.Ranges) outcome.replies().get(4);
+    assertThat(outcome.replies()).hasSize(12).noneMatch(AdminReply.Failed.class::isInstance);
+    var slices = (AdminReply.Ranges) outcome.replies().get(5);
     assertThat(slices.ranges())
         .as("the balancer has copied a hot range's slices to the fourth node")
         .flatMap(AdminReply.RangeInfo::replicas)
