@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.rules;
 
+import io.tallyhall.ledger.budget.Evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Position;
@@ -147,7 +148,7 @@ record ClaimCommands(
     var expiryOrder = new ExpiryOrder(ledger, home, timeMs);
     if (rules.allowsForOutages(ledger)
         && claim.kind() == Claim.Kind.SETTLEMENT
-        && claim.lines().stream().anyMatch(line -> isForgotten(home, claim, line))) {
+        && namesAForgottenPeriod(home, claim)) {
       return judgeRemembered(home, claim, grounds);
     } else if (!claim.kind().isOnHold()
         && claim.refund() == null
@@ -159,10 +160,10 @@ record ClaimCommands(
     if (!isReadyFor(home, claim, grounds)) {
       return Verdict.AGAIN;
     }
-    Verdict verdict =
-        ClaimJudge.decide(home, claim, grounds.at(timeMs), rules.blame(ledger), timeMs);
+    Evidence evidence = grounds.at(timeMs);
+    Verdict verdict = ClaimJudge.decide(home, claim, evidence, rules.blame(ledger), timeMs);
     if (ledger.usesFormat8()) {
-      verdict = ClaimJudge.boundingSoftHolds(home, claim, grounds.at(timeMs), verdict);
+      verdict = ClaimJudge.boundingSoftHolds(home, claim, evidence, verdict);
     }
     if (rules.oldCredit().mayMiss(home, claim, verdict, timeMs)
         || (verdict.kind() == Verdict.Kind.GRANTED
@@ -213,6 +214,15 @@ record ClaimCommands(
     if (rules.owesOverage()) {
       Debts.add(ledger, home, limit, claim.timeMs(), home.kind(limit).billed(overage));
     }
+  }
+
+  private boolean namesAForgottenPeriod(Account home, Claim claim) {
+    for (int i = 0; i < claim.lineCount(); i++) {
+      if (isForgotten(home, claim, claim.lines().get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Nothing can be admitted in such a period or read of it, so it has no pool to pay or refill. */
