@@ -36,7 +36,7 @@ Probes counted each stage of a claim, and a profiler sampled the threads.
 | A holder with many expiring holds looks ahead four times a second, and not for each census | 3% |
 | A new claim leaves out the usage proof, which has just failed to decide it | 2% |
 | Loops in place of streams, and a hold's row is fetched with its verdict | Not measured by themselves |
-| A batch of verdicts passes over the requests that home has put off, so a node may park 16,384 in place of 3,072 | `ClaimsTest` parks 2,000 calls of one range through a split's drain and a census |
+| A batch of verdicts passes over the requests that home has put off, so a node may park 16,384 in place of 3,072 | `ClaimsTest` parks 1,400 calls of one range through a split's drain and a census. A range keeps at most 1,536: with 4,096, one entry of refunds passed its bound on work |
 | Home reports a gap in a holder's claims | A batch that is lost in a handover is sent again after one exchange. It had waited 40 to 60 ms, and then went in two parts |
 | One decision pays for a census, also if only the last census has shown it | See [below](#a-reserve-with-its-usage) |
 
@@ -69,7 +69,14 @@ A read of a split workspace had to wait for a pace of 50 ms, unless home had dec
 Now any decision pays for one census. Home learns of other holders' decisions from their claims, or from the totals of the census before. An idle workspace is paced as it was, and so is one whose holders only deny.
 The price is that a workspace that is both polled and charged may write an entry on every range for each decision.
 
-INCLUDE_USAGE
+One caller made reserves over HTTP on three nodes and ten quiet cores, for 3 s each way. These are the medians in ms.
+
+| Ranges | Before: plain | With usage | After: plain | With usage |
+|--:|--:|--:|--:|--:|
+| 4 | 3.8 | 40.7; 40.7 | 3.1 | 7.9; 6.4 |
+| 32 | 3.1 | 41.0; 41.0 | 2.1 | 6.6; 5.1 |
+
+So it takes 2.1 to 3.1 times a plain reserve. The higher figure of each pair came first, with colder code.
 
 ## Grants beside slow turns
 

@@ -113,7 +113,7 @@ class ClaimsTest {
     rig.send(charge(rig.keyIn(2), 1));
     assertThat(rig.ranges.get(2).machine.mayLogSplit()).isFalse();
     List<List<Answer>> calls = new ArrayList<>();
-    for (int i = 0; i < 2_000; i++) {
+    for (int i = 0; i < 1_400; i++) {
       calls.add(rig.send(charge(rig.keyIn(2), 1)));
     }
     rig.settle();

@@ -1,11 +1,11 @@
 package io.tallyhall.ledger.rules;
 
-import io.tallyhall.ledger.budget.Evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Evidence;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Claim;
