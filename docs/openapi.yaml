@@ -1728,6 +1728,7 @@ components:
         workspace: { $ref: "#/components/schemas/Text" }
         ways: { type: integer, minimum: 1, maximum: 1024, description: "Above 1, the ranges are kept. 1 lets them merge again once they are cold." }
         pin: { type: boolean }
+        servers: { type: integer, minimum: 1, maximum: 1024, description: "At most `ways`. At least this many servers will lead the ranges from now on, and more only as the load needs." }
         stall_ms: { type: integer, description: Only on a node started with --testing. }
     Move:
       type: object
@@ -2259,7 +2260,7 @@ components:
     Range:
       type: object
       additionalProperties: false
-      required: [id, leader, replicas, learners, first, last, generation, requests_per_s, bytes, pinned, kept]
+      required: [id, leader, replicas, learners, first, last, generation, requests_per_s, bytes, pinned, kept, servers]
       properties:
         id: { $ref: "#/components/schemas/Amount" }
         leader: { type: [string, "null"] }
@@ -2272,6 +2273,7 @@ components:
         bytes: { type: integer }
         pinned: { type: boolean }
         kept: { type: boolean, description: "An operator has split or pinned its workspace, so it is not merged." }
+        servers: { type: integer, description: "How many servers an operator wants its workspace led by at least; 0 if none has said." }
     Ranges:
       type: object
       additionalProperties: false

@@ -188,6 +188,12 @@ class BadInputTest {
   }
 
   @Test
+  void aSplitOverMoreServersThanRangesIsRefused() {
+    http.post("/v1/admin/split", "{'workspace':'w','ways':2,'servers':3}").expectInvalid("servers");
+    http.post("/v1/admin/split", "{'workspace':'w','ways':2,'servers':0}").expectInvalid("servers");
+  }
+
+  @Test
   void faultControlsExistOnlyOnANodeStartedForTesting() {
     http.post("/v1/testing/skew", "{'ms':1}").expect(404, "not_found");
     http.post("/v1/testing/partition", "{'from':'all'}").expect(404, "not_found");

@@ -32,6 +32,8 @@ class RunbookTest {
         cluster.awaitReady(node);
         awaitHealthy(cluster);
       }
+      run(cluster, "split " + workspaces.getFirst() + " 4 --servers 4").ok();
+      ProcessCluster.await("four servers lead it", () -> leadersOfTheFirst(cluster) == 4);
       chargeAndCheck(cluster.http(0));
 
       cluster.kill(1);
@@ -147,6 +149,14 @@ class RunbookTest {
       http.usage(workspace).with("/usage/0/used", Integer.toString(rounds + 1));
     }
     rounds++;
+  }
+
+  private long leadersOfTheFirst(ProcessCluster cluster) {
+    String path = "/v1/admin/ranges?workspace=" + workspaces.getFirst();
+    return cluster.http(0).get(path).json().findValuesAsText("leader").stream()
+        .filter(leader -> leader.startsWith("node"))
+        .distinct()
+        .count();
   }
 
   private static void awaitHealthy(ProcessCluster cluster) throws InterruptedException {

@@ -56,6 +56,12 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable String protocol;
 
   @Option(
+      names = "--servers",
+      paramLabel = "N",
+      description = "Each split asks to be led by at least this many servers.")
+  private @Nullable Integer servers;
+
+  @Option(
       names = "--set",
       paramLabel = "PATH=VALUE",
       description = "Change a field, as in groups.hot.client.callers=8; repeatable.")
@@ -108,6 +114,9 @@ public final class BenchCommand implements Callable<Integer> {
     List<String> changes = new ArrayList<>();
     if (protocol != null) {
       changes.add("groups.*.client.protocol=" + protocol);
+    }
+    if (servers != null) {
+      changes.add("groups.*.servers=" + servers);
     }
     changes.addAll(sets);
     events.forEach(event -> changes.add("events.+=" + event));

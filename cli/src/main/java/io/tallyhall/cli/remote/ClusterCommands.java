@@ -182,7 +182,8 @@ public final class ClusterCommands {
           "requests_per_s",
           "bytes",
           "pinned",
-          "kept");
+          "kept",
+          "servers");
       if (answer.path("stale").asBoolean()) {
         out.println("The directory did not confirm this list, so it may be out of date.");
       }
@@ -221,9 +222,18 @@ public final class ClusterCommands {
         description = "Stop, or allow again, automatic splits of these ranges.")
     @Nullable Boolean pin;
 
+    @Option(
+        names = "--servers",
+        paramLabel = "N",
+        description = "Keep them led by at least N servers, and by more only as the load needs.")
+    @Nullable Integer servers;
+
     @Override
     JsonNode ask(Api api) throws IOException {
       ObjectNode body = Api.body().put("workspace", workspace).put("ways", ways);
+      if (servers != null) {
+        body.put("servers", servers);
+      }
       return change(api, "split", pin == null ? body : body.put("pin", pin));
     }
   }

@@ -7,6 +7,7 @@ import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.placement.BalancePlanner;
 import io.tallyhall.cluster.placement.Balancer;
+import io.tallyhall.cluster.placement.Crews;
 import io.tallyhall.cluster.placement.FailureDetector;
 import io.tallyhall.cluster.placement.HandoffHook;
 import io.tallyhall.cluster.placement.LanePacker;
@@ -16,6 +17,7 @@ import io.tallyhall.cluster.placement.MergePolicy;
 import io.tallyhall.cluster.placement.MoveExecutor;
 import io.tallyhall.cluster.placement.MoveRequester;
 import io.tallyhall.cluster.placement.Offers;
+import io.tallyhall.cluster.placement.Parts;
 import io.tallyhall.cluster.placement.Placement;
 import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.cluster.placement.RangeMerger;
@@ -75,7 +77,8 @@ final class PlacementServices {
             base.finder,
             replicas.configured());
     var splitter = new Splitter(site, hook);
-    var offers = new Offers(site);
+    var parts = new Parts(site);
+    var offers = new Offers(site, parts);
     stepAside = new StepAside(site, offers, handover, lostTime);
     var moveExecutor = new MoveExecutor(site, failureDetector, handover, hook, replicas);
     var relocations = new Relocations(site, offers, moveRequester, moveExecutor, splitter);
@@ -84,11 +87,30 @@ final class PlacementServices {
     var tolerance = new Tolerance(site, replicas.configured());
     var regrouper = new Regrouper(site, offers, moveRequester, relocations, tolerance);
     var planner = new BalancePlanner(site, offers, relocations, tolerance);
+    var crews =
+        new Crews(
+            site,
+            base.settings,
+            parts,
+            offers,
+            handover,
+            moveRequester,
+            relocations,
+            regrouper,
+            splitter,
+            base.finder);
     var balancer =
         new Balancer(
-            site, offers, handover, moveRequester, relocations, regrouper, tolerance, planner);
-    splitter.spreadBy(balancer);
-    var splitPolicy = new SplitPolicy(site, base.settings, splitter, tolerance, settings);
+            site,
+            offers,
+            handover,
+            moveRequester,
+            relocations,
+            regrouper,
+            tolerance,
+            planner,
+            crews);
+    var splitPolicy = new SplitPolicy(site, base.settings, splitter, crews, tolerance, settings);
     merger =
         new RangeMerger(
             site,

@@ -83,7 +83,11 @@ final class BusyFleet {
   }
 
   BusyFleet split(int ways) {
-    cluster.ask(cluster.nodes.getLast(), new AdminRequest.Split(HOT, ways, true, 0));
+    return spread(ways, null);
+  }
+
+  BusyFleet spread(int ways, Integer servers) {
+    cluster.ask(cluster.nodes.getLast(), new AdminRequest.Split(HOT, ways, true, 0, servers));
     return this;
   }
 

@@ -191,6 +191,10 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
 
   @Override
   public List<Long> active() {
+    // Or a range that turns busy would count its new demand for all the time that it was idle.
+    led.values().stream()
+        .filter(range -> demand.rate(range.bounds) == 0)
+        .forEach(range -> range.countedNanos = environment.clock().nanos());
     return led.values().stream()
         .filter(range -> demand.rate(range.bounds) > 0)
         .map(range -> range.group)

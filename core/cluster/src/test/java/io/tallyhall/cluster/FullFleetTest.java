@@ -1,12 +1,15 @@
 package io.tallyhall.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.tallyhall.api.Position;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -22,11 +25,15 @@ class FullFleetTest {
     return LongStream.range(first, first + Integer.getInteger("seeds", 3));
   }
 
+  static Stream<Arguments> seedsAndServers() {
+    return seeds().boxed().flatMap(seed -> Stream.of(arguments(seed, 1), arguments(seed, null)));
+  }
+
   @ParameterizedTest
-  @MethodSource("seeds")
-  void aSplitAmongUnequalMachinesIsHardlyNoticed(long seed) {
+  @MethodSource("seedsAndServers")
+  void aSplitAmongUnequalMachinesIsHardlyNoticed(long seed, Integer servers) {
     BusyFleet fleet = new BusyFleet(NODES, seed).withUnequalMachines().rampUp().run(20);
-    fleet.split(32).run(20);
+    fleet.spread(32, servers).run(20);
 
     System.out.printf(
         "seed %d: worst second %.0f ms, %.2f of the usual one; %d leaders%n",
@@ -48,7 +55,7 @@ class FullFleetTest {
   }
 
   @Test
-  void aHotRangeGivesUpAFewSlicesAtATimeAndSpreadsThemWidely() {
+  void aSpreadHotRangeLeavesItsLeaderOnlyAThirdOfItsSlices() {
     BusyFleet fleet = new BusyFleet(24, 1).rampUp().run(20);
     TestNode leader = fleet.cluster.leaderOf(Position.home(BusyFleet.HOT)).orElseThrow();
     int before = leader.cluster.load().leaders();
@@ -63,13 +70,13 @@ class FullFleetTest {
   }
 
   @Test
-  void theRoomThatFollowersKeepForAHotRangeTakesItsFirstSlices() {
+  void theRoomThatFollowersKeepForAHotRangeTakesTwoThirdsOfIt() {
     BusyFleet fleet = new BusyFleet(24, 1).rampUp().run(20);
     long leader = fleet.hotRanges().getFirst().leader();
     List<Long> voters = fleet.hotRanges().getFirst().voters();
-    assertThat(fleet.split(32).run(1).hotRanges())
+    assertThat(fleet.spread(32, 1).run(1).hotRanges())
         .filteredOn(slice -> slice.leader() != leader && voters.contains(slice.leader()))
-        .hasSizeGreaterThanOrEqualTo(2);
+        .hasSizeGreaterThanOrEqualTo(21);
   }
 
   @Test
@@ -84,6 +91,17 @@ class FullFleetTest {
     for (int second = 0; second < 20; second++) {
       assertThat(fleet.run(1).cluster.leaderOf(Position.home(BusyFleet.HOT))).contains(successor);
     }
+  }
+
+  @Test
+  void aCrewOfSlowMachinesIsReplacedBeforeTheLoadPeaks() {
+    BusyFleet fleet = new BusyFleet(12, 1);
+    List<TestNode> slow = hotNodes(fleet);
+    slow.forEach(node -> fleet.capacity(node).slowness = 2);
+
+    assertThat(fleet.rampUp().cluster.leaderOf(Position.home(BusyFleet.HOT)).orElseThrow())
+        .isNotIn(slow);
+    assertThat(hotNodes(fleet.run(10))).hasSize(3).doesNotContainAnyElementsOf(slow);
   }
 
   @Test

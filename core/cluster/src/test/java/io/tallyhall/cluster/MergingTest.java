@@ -19,7 +19,7 @@ class MergingTest {
     start(6);
     int fresh = cluster.ranges(null).size();
     for (String hot : List.of("first", "second", "third")) {
-      heat(hot, 8_000);
+      heat(hot, 500_000, 8_000);
     }
     assertThat(cluster.ranges(null)).hasSizeGreaterThan(2 * fresh);
 
@@ -157,7 +157,11 @@ class MergingTest {
   }
 
   private void heat(String workspace, long millis) {
-    cluster.demand.set(workspace, 40_000, 0);
+    heat(workspace, 40_000, millis);
+  }
+
+  private void heat(String workspace, double rate, long millis) {
+    cluster.demand.set(workspace, rate, 0);
     cluster.run(millis);
     cluster.demand.set(workspace, 0, 0);
   }

@@ -302,23 +302,20 @@ class PlacementTest {
                 range.replicas().stream().map(n -> cluster.node(n).zone).distinct().count() == 3);
   }
 
-  /** Until the three nodes that had all 96 replicas of a split have given away 40. */
+  /** Until five new nodes have 40 of the replicas that three loaded ones had. */
   private static long millisToSpread(boolean overloaded) {
-    TestCluster cluster = TestCluster.ready(8);
+    TestCluster cluster = new TestCluster();
+    cluster.placement = new PlacementSettings(16, 200, 2L << 30, 30_000, true);
+    cluster.plan(3).startAll();
+    cluster.demand.setSkewed(2_000, 80_000);
+    cluster.run(10_000);
     cluster.running().forEach(node -> node.ranges.overloaded = overloaded);
-    cluster.admin(
-        cluster.node("n1"), new AdminRequest.Split("hot", 32, true, 0), AdminReply.Ranges.class);
-    List<String> first = cluster.ranges("hot").getFirst().replicas();
-    cluster.demand.set("hot", 80_000, 0);
+    cluster.plan(5).startAll();
     return cluster.await(
         "the replicas have spread",
         20_000,
         () ->
-            cluster.ranges("hot").stream()
-                    .flatMap(range -> range.replicas().stream())
-                    .filter(name -> !first.contains(name))
-                    .count()
-                >= 40);
+            cluster.nodes.stream().skip(3).mapToInt(node -> node.host.views().size()).sum() >= 40);
   }
 
   private static void assertEven(TestCluster cluster) {

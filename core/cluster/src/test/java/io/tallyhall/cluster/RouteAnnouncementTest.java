@@ -28,8 +28,7 @@ class RouteAnnouncementTest {
     assertThat(leader.ranges.ledRate()).isLessThan(30_000);
     assertThat(cluster.ranges("hot"))
         .hasSize(32)
-        .allMatch(range -> announced.containsKey(range.id()))
-        .as("a slice that moves on is announced by the node that it leaves")
+        .as("each is announced by the node that cuts it, or that it leaves")
         .allMatch(range -> (range.leader() + ":2").equals(byAnyNode.get(range.id()).leader()));
   }
 
@@ -39,12 +38,12 @@ class RouteAnnouncementTest {
     leader.ranges.overloaded = true;
     cluster.run(300);
     cluster.ask(leader, new AdminRequest.Split("hot", 32, true, 0));
-    cluster.await("it has split", 1_000, () -> announced.size() == 32);
+    cluster.await("it has split", 1_000, () -> byAnyNode.size() == 32);
     cluster.run(250);
 
     assertThat(leader.ranges.ledRate()).isLessThan(30_000);
     assertThat(cluster.ranges("hot"))
-        .allMatch(range -> (range.leader() + ":2").equals(announced.get(range.id()).leader()));
+        .allMatch(range -> (range.leader() + ":2").equals(byAnyNode.get(range.id()).leader()));
   }
 
   @Test

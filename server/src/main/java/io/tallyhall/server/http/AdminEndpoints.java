@@ -91,12 +91,13 @@ final class AdminEndpoints {
   }
 
   private static AdminRequest split(JsonFields body) {
-    body.only("workspace", "ways", "pin", "stall_ms");
+    body.only("workspace", "ways", "pin", "servers", "stall_ms");
     return new AdminRequest.Split(
         body.text("workspace"),
         (int) body.whole("ways", 1, AdminRequest.MAX_WAYS),
         body.has("pin") ? body.flag("pin") : null,
-        stallMs(body));
+        stallMs(body),
+        body.has("servers") ? (int) body.whole("servers", 1, AdminRequest.MAX_WAYS) : null);
   }
 
   private static AdminRequest move(JsonFields body) {

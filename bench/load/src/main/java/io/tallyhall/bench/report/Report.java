@@ -155,6 +155,12 @@ public record Report(
                         calls.unanswered()));
               }
             });
+    PartResult.Spread spread = group.spread();
+    if (spread != null && spread.ranges() > 1) {
+      lines.add(
+          "ended in %d ranges, led by %d servers and stored on %d"
+              .formatted(spread.ranges(), spread.leaders(), spread.nodes()));
+    }
     if (group.goodput().showsOverload()) {
       lines.add(group.goodput().describe());
     }

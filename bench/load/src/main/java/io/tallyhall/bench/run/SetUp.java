@@ -124,6 +124,9 @@ final class SetUp {
       if (group.group.shards() > 0) {
         body.put("pin", true);
       }
+      if (group.group.servers() > 0) {
+        body.put("servers", Math.min(ways, group.group.servers()));
+      }
       if (stallS > 0) {
         body.put("stall_ms", Math.round(stallS * 1_000));
       }

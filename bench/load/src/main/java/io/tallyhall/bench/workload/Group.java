@@ -24,6 +24,7 @@ public record Group(
     @JsonProperty(required = true) KeyShapes keys,
     @JsonProperty(required = true) Client client,
     long history,
+    int servers,
     int labels,
     boolean defaultPlan,
     @Nullable Subjects subjects) {
@@ -39,6 +40,7 @@ public record Group(
         "shift_every_s", shiftEveryS == null ? 1 : shiftEveryS, 0.001, Checks.MAX_SECONDS);
     Checks.within("tick_ms", tickMs == null ? 1 : tickMs, 0.001, Checks.MAX_MILLIS);
     Checks.within("the number of limits", limits.size(), 1, 32);
+    Checks.within("servers", servers, 0, 1_024);
     Checks.within("labels", labels, 0, 100_000);
     Checks.that(
         !defaultPlan || limits.stream().allMatch(limit -> limit.size != null && limit.per == null),
@@ -183,6 +185,7 @@ public record Group(
         holds,
         keys,
         client,
+        0,
         0,
         labels,
         false,

@@ -201,6 +201,7 @@ public sealed interface AdminReply {
    *
    * @param first its first position, as 48 hexadecimal digits
    * @param learners nodes that are receiving a copy
+   * @param servers how many an operator wants its workspace led by at least; 0 if none has said
    */
   record RangeInfo(
       long id,
@@ -213,7 +214,8 @@ public sealed interface AdminReply {
       double requestsPerS,
       long bytes,
       boolean pinned,
-      boolean kept) {
+      boolean kept,
+      int servers) {
     public RangeInfo ledBy(@Nullable String leader, double requestsPerS, long bytes) {
       return new RangeInfo(
           id,
@@ -226,7 +228,8 @@ public sealed interface AdminReply {
           requestsPerS,
           bytes,
           pinned,
-          kept);
+          kept,
+          servers);
     }
   }
 

@@ -26,12 +26,23 @@ public sealed interface AdminRequest {
    * @param pin true to stop automatic splits of these ranges, false to allow them again, null to
    *     leave that as it is
    * @param stallMs how long the ranges answer {@code moving}; only on a node started for testing
+   * @param servers how many should lead them from now on, unless the load needs more; null to leave
+   *     that as it is
    */
-  record Split(String workspace, int ways, @Nullable Boolean pin, long stallMs)
+  record Split(
+      String workspace, int ways, @Nullable Boolean pin, long stallMs, @Nullable Integer servers)
       implements TicketedChange {
+    public Split(String workspace, int ways, @Nullable Boolean pin, long stallMs) {
+      this(workspace, ways, pin, stallMs, null);
+    }
+
     public Split {
       Rules.checkWorkspace(given("workspace", workspace));
       Rules.checkRange("ways", ways, 1, MAX_WAYS);
+      if (servers != null && (servers < 1 || servers > ways)) {
+        throw new InvalidRequestException(
+            "servers must be from 1 to ways, since a range has one leader");
+      }
       Rules.checkRange("stall_ms", stallMs, 0, MAX_STALL_MS);
     }
   }

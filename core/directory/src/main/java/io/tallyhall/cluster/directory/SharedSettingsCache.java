@@ -20,6 +20,7 @@ public final class SharedSettingsCache {
       new RpcMethod<>("settings", RpcMethod.Nothing.class, SharedSettings.class);
   private static final String PIN = "pin/";
   private static final String KEPT = "split/";
+  private static final String SERVERS = "servers/";
   private static final long TIMEOUT_MILLIS = 1_000;
 
   private final RpcEndpoint rpc;
@@ -43,6 +44,16 @@ public final class SharedSettingsCache {
   /** The key whose presence shows that an operator has split the position's workspace. */
   public static String keptKey(Position position) {
     return KEPT + HexFormat.of().toHexDigits(position.workspace());
+  }
+
+  /** The key of the number of servers that an operator wants the position's workspace led by. */
+  public static String serversKey(Position position) {
+    return SERVERS + HexFormat.of().toHexDigits(position.workspace());
+  }
+
+  /** 0 if no operator has asked for any. */
+  public int serversOf(Position position) {
+    return Integer.parseInt(current.values().getOrDefault(serversKey(position), "0"));
   }
 
   public SharedSettings current() {
@@ -71,10 +82,15 @@ public final class SharedSettingsCache {
         && current.values().containsKey(pinKey(bounds.first()));
   }
 
+  public boolean wasSplitByAnOperator(Position position) {
+    return current.values().containsKey(keptKey(position));
+  }
+
   /** Whether no merge may undo the cuts in and around the position's workspace. */
   public boolean keepsItsCuts(Position position) {
-    return current.values().containsKey(keptKey(position))
-        || current.values().containsKey(pinKey(position));
+    return wasSplitByAnOperator(position)
+        || current.values().containsKey(pinKey(position))
+        || serversOf(position) > 1;
   }
 
   /** The listener runs after every change. */

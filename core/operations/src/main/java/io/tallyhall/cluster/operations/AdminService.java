@@ -83,11 +83,7 @@ public final class AdminService {
       case AdminRequest.VouchAlone alone ->
           vouch(alone.node(), new Scope(alone.range(), true), caller, reply);
       case AdminRequest.Split split ->
-          changes.pin(
-              split,
-              caller,
-              reply,
-              () -> changes.keepCuts(split, caller, () -> splits.run(split, reply)));
+          changes.noteSplit(split, caller, reply, () -> splits.run(split, reply));
       case AdminRequest.Drain drain ->
           listings.named(
               drain.node(), reply, lanes -> changes.drain(lanes, !drain.undo(), caller, reply));

@@ -177,7 +177,8 @@ public final class ClusterListings {
         led ? rate : 0,
         load == null ? 0 : load.bytes(),
         sharedSettings.isPinned(range.bounds()),
-        range.bounds().withinOneWorkspace() && sharedSettings.keepsItsCuts(range.bounds().first()));
+        range.bounds().withinOneWorkspace() && sharedSettings.keepsItsCuts(range.bounds().first()),
+        range.bounds().withinOneWorkspace() ? sharedSettings.serversOf(range.bounds().first()) : 0);
   }
 
   private void rangesFrom(

@@ -74,8 +74,34 @@ public final class DirectoryChanges {
         });
   }
 
-  /** Runs {@code then} once the workspace is pinned or not, as the split asks. */
-  void pin(
+  /** Runs {@code then} once the settings have what the split asks for. */
+  void noteSplit(
+      AdminRequest.Split split, AdminCaller caller, Consumer<AdminReply> reply, Runnable then) {
+    pin(
+        split,
+        caller,
+        reply,
+        () -> spread(split, caller, reply, () -> keepCuts(split, caller, then)));
+  }
+
+  /** One way ends an earlier spread too. */
+  private void spread(
+      AdminRequest.Split split, AdminCaller caller, Consumer<AdminReply> reply, Runnable then) {
+    Position home = Position.home(split.workspace());
+    Integer servers = split.servers();
+    if (split.ways() > 1 ? servers == null : sharedSettings.serversOf(home) == 0) {
+      then.run();
+    } else {
+      String value = split.ways() > 1 ? String.valueOf(servers) : null;
+      change(
+          new DirectoryCommand.SetSetting(SharedSettingsCache.serversKey(home), value),
+          caller,
+          reply,
+          then);
+    }
+  }
+
+  private void pin(
       AdminRequest.Split split, AdminCaller caller, Consumer<AdminReply> reply, Runnable then) {
     String key = SharedSettingsCache.pinKey(Position.home(split.workspace()));
     Boolean pin = split.pin();
@@ -94,7 +120,7 @@ public final class DirectoryChanges {
    * Notes that no merge may undo the split, or with one way that any may. A split needs no
    * directory, so {@code then} runs soon even if that is down.
    */
-  void keepCuts(AdminRequest.Split split, AdminCaller caller, Runnable then) {
+  private void keepCuts(AdminRequest.Split split, AdminCaller caller, Runnable then) {
     Queue<Runnable> waiting = new ArrayDeque<>(List.of(then));
     Runnable goOn =
         () -> Optional.ofNullable(waiting.poll()).ifPresent(task -> timers.after(0, task));

@@ -18,6 +18,7 @@ import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Timers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -82,7 +83,11 @@ public final class SplitCommand {
     listings.ranges(
         job.workspace(),
         before -> {
-          int ways = before.ranges().size() >= job.request().ways() ? 1 : job.request().ways();
+          // The ranges that it has may be too unequal to share among that many servers.
+          boolean enough =
+              before.ranges().size() >= job.request().ways()
+                  && Objects.requireNonNullElse(job.request().servers(), 1) == 1;
+          int ways = enough ? 1 : job.request().ways();
           List<Position> missing =
               new ArrayList<>(SplitPoints.spread(job.workspace().first(), ways));
           cutRest(job, missing);

@@ -129,18 +129,25 @@ public final class Stalls implements HandoffHook {
   }
 
   @Override
-  public void sliceMade(long group, Bounds slice, Runnable spread) {
-    Stall stall = ofSlices(slice.first()).orElse(null);
-    if (stall == null || !refuseCalls(group, stall)) {
-      spread.run();
+  public void slicesMade(List<RangeDescriptor> slices, Consumer<List<Long>> deal) {
+    List<Long> groups = slices.stream().map(RangeDescriptor::group).toList();
+    long millis = 0;
+    for (RangeDescriptor slice : slices) {
+      Stall stall = ofSlices(slice.bounds().first()).orElse(null);
+      if (stall != null && refuseCalls(slice.group(), stall)) {
+        stalledSlices.add(slice.group());
+        millis = Math.max(millis, stall.millis());
+      }
+    }
+    if (millis == 0) {
+      deal.accept(groups);
       return;
     }
-    stalledSlices.add(group);
     timers.after(
-        stall.millis(),
+        millis,
         () -> {
-          stalledSlices.remove(group);
-          spread.run();
+          groups.forEach(stalledSlices::remove);
+          deal.accept(groups);
         });
   }
 

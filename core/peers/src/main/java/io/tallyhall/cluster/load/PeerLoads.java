@@ -154,7 +154,7 @@ public final class PeerLoads {
   }
 
   /** The median of the prices that the known nodes have measured, if any has. */
-  double usualPrice(double otherwise) {
+  public double usualPrice(double otherwise) {
     double[] prices =
         all().values().stream()
             .map(MemberLoad::load)

@@ -14,6 +14,9 @@ final class RangeGauge {
   private static final double LEAST_SMOOTHING_MILLIS = 900;
   private static final double MOST_SMOOTHING_MILLIS = 2_500;
 
+  /** A rate that grows this many times in one count, and is hot then, is not smoothed. */
+  private static final double LEAP = 8;
+
   /** A shorter count says too little to replace a guess. */
   private static final long LEAST_COUNT_MILLIS = 100;
 
@@ -82,7 +85,8 @@ final class RangeGauge {
             1_000 * SMOOTHED_REQUESTS / Math.max(1, Math.max(before, latest)),
             LEAST_SMOOTHING_MILLIS,
             MOST_SMOOTHING_MILLIS);
-    double kept = isKnown() ? StrictMath.exp(-elapsed / smoothingMillis) : 0;
+    boolean leapt = latest > Math.max(LEAP * before, NodeLoadMeter.LEAST_HOT_RATE);
+    double kept = isKnown() && !leapt ? StrictMath.exp(-elapsed / smoothingMillis) : 0;
     double smoothed = kept * before + (1 - kept) * latest;
     double smoothedClaims = kept * traffic().claims() + (1 - kept) * seenClaims * 1_000 / elapsed;
     tell(

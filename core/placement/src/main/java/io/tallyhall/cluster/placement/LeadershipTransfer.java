@@ -9,9 +9,6 @@ import java.util.function.LongPredicate;
 
 /** Gives leadership away: of one group, or of everything when this node is unfit or stops. */
 public final class LeadershipTransfer {
-  /** A new slice can be handed over after its followers' first answer. */
-  private static final Retry.Policy SLICE_RETRY = Retry.Policy.backingOff(1, 0.2, 50).within(2_000);
-
   private static final Retry.Policy STOP_RETRY = Retry.Policy.every(20).within(4_000);
   private static final long UNFIT_DELAY_MILLIS = 3_000;
 
@@ -23,7 +20,6 @@ public final class LeadershipTransfer {
 
   private final Site site;
 
-  private int turn;
   private long fitMillis;
   private long inReachMillis;
 
@@ -36,26 +32,6 @@ public final class LeadershipTransfer {
   /** False unless this node serves the group, and that voter has caught up. */
   boolean to(long group, long successor) {
     return site.host().transferLeadership(group, successor);
-  }
-
-  /** Gives a new slice to the next of its voters in turn, this node included. */
-  void deal(ReplicaView slice) {
-    List<Long> voters =
-        slice.voters().stream()
-            .filter(id -> id == site.book().selfId() || canLead(id))
-            .sorted()
-            .toList();
-    long successor = voters.get(Math.floorMod(turn++, voters.size()));
-    if (successor != site.book().selfId()) {
-      Retry.run(
-          site.timers(),
-          SLICE_RETRY,
-          retry -> {
-            if (site.replicas().leads(slice.group()) && !to(slice.group(), successor)) {
-              retry.again();
-            }
-          });
-    }
   }
 
   /** Prefers a follower that is fit to lead, but uses any that has caught up. */

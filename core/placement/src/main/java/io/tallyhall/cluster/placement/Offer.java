@@ -3,6 +3,7 @@ package io.tallyhall.cluster.placement;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.Storage;
 import io.tallyhall.cluster.load.Traffic;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A range's leadership, its replica or both, for a node that works out what that would cost it.
@@ -10,6 +11,7 @@ import io.tallyhall.cluster.load.Traffic;
  * @param voters how many the range has
  * @param urgent the giver is overloaded, so even a cold taker is better
  * @param most the highest {@link #after} at which the taker may accept; 0 for any
+ * @param terms null unless it is a slice that {@link SliceDealer} gives
  */
 record Offer(
     long group,
@@ -24,7 +26,8 @@ record Offer(
     Reason reason,
     boolean urgent,
     Load giver,
-    double most) {
+    double most,
+    Parts.@Nullable Terms terms) {
   enum Reason {
     BALANCE,
     REGROUP,
@@ -41,6 +44,14 @@ record Offer(
   }
 
   Offer upTo(double limit) {
+    return with(limit, terms);
+  }
+
+  Offer as(Parts.Terms slice) {
+    return with(most, slice);
+  }
+
+  private Offer with(double limit, Parts.@Nullable Terms slice) {
     return new Offer(
         group,
         rate,
@@ -54,7 +65,8 @@ record Offer(
         reason,
         urgent,
         giver,
-        limit);
+        limit,
+        slice);
   }
 
   /** The giver's figure that this offer would lower. */

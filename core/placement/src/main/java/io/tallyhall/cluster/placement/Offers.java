@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a node before giving it anything. Many nodes may pick the same taker from stale loads; only
@@ -17,7 +18,8 @@ import java.util.function.Consumer;
  */
 public final class Offers {
   /** {@code full}: it has too little memory or too many peers. */
-  private record OfferReply(boolean accepted, Load load, boolean full) {}
+  private record OfferReply(
+      boolean accepted, Load load, boolean full, Parts.@Nullable Standing standing) {}
 
   private static final RpcMethod<Offer, OfferReply> OFFER =
       new RpcMethod<>("offer", Offer.class, OfferReply.class);
@@ -39,6 +41,7 @@ public final class Offers {
   private static final long REPAIR_GAP_MILLIS = 1_000;
 
   private final Site site;
+  private final Parts parts;
 
   private final Set<Long> refusers = new HashSet<>();
   private final Set<Long> full = new HashSet<>();
@@ -47,8 +50,9 @@ public final class Offers {
   private long unfitMillis;
   private long repairsEndMillis = Long.MIN_VALUE;
 
-  public Offers(Site site) {
+  public Offers(Site site, Parts parts) {
     this.site = site;
+    this.parts = parts;
     this.unfitMillis = site.nowMillis();
     site.rpc()
         .serve(
@@ -56,7 +60,9 @@ public final class Offers {
             (caller, offer, reply) -> {
               boolean hasSpace = hasSpace(caller.id(), offer);
               boolean accepted = hasSpace && accept(offer);
-              reply.accept(new OfferReply(accepted, site.meter().expected(), !hasSpace));
+              Parts.Standing standing =
+                  offer.terms() == null ? null : parts.standing(offer.terms().home());
+              reply.accept(new OfferReply(accepted, site.meter().expected(), !hasSpace, standing));
             });
   }
 
@@ -85,7 +91,8 @@ public final class Offers {
         reason,
         site.meter().isOverloaded(),
         own,
-        0);
+        0,
+        null);
   }
 
   /** The nodes that take load and have not just refused some. */
@@ -144,6 +151,9 @@ public final class Offers {
               if (answer != null) {
                 site.peerLoads().hear(taker, answer.load());
               }
+              if (answer != null && answer.standing() != null && offer.terms() != null) {
+                parts.hear(taker, offer.terms().home(), answer.standing());
+              }
               if ((answer == null || answer.full()) && full.add(taker)) {
                 site.timers().after(FULL_BACKOFF_MILLIS, () -> full.remove(taker));
               }
@@ -183,6 +193,7 @@ public final class Offers {
         || (isBeingRebuilt(load) && offer.lead() && !offer.urgent() && !offer.isNeeded())
         || (offer.replica()
             && site.meter().arriving() >= ARRIVALS_AT_ONCE + (offer.isNeeded() ? 1 : 0))
+        || (offer.terms() != null && !parts.admits(offer.terms()))
         || (offer.most() > 0 && !hasRoom(offer, load))) {
       return false;
     }
@@ -191,6 +202,9 @@ public final class Offers {
     if (offer.replica()) {
       site.meter().sizes().expect(offer.group(), offer.recordBytes());
       repairsEndMillis = offer.isNeeded() ? site.nowMillis() + REPAIR_GAP_MILLIS : repairsEndMillis;
+    }
+    if (offer.terms() != null) {
+      parts.promise(offer.group(), offer.terms(), site.book().selfId());
     }
     listeners.forEach(listener -> listener.accept(offer));
     return true;

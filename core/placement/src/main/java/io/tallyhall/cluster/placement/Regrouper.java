@@ -9,10 +9,12 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Keeps a node's peers few. When balancing has given it a range to lead, it moves that range's
@@ -38,6 +40,9 @@ public final class Regrouper {
   /** The ranges to regroup, each with its deadline. */
   private final Map<Long, Long> pending = new LinkedHashMap<>();
 
+  /** Those of them that are slices of a hot workspace, which other ranges make room for. */
+  private final Set<Long> dealt = new HashSet<>();
+
   public Regrouper(
       Site site,
       Offers offers,
@@ -54,6 +59,9 @@ public final class Regrouper {
         offer -> {
           if (offer.reason() == Offer.Reason.BALANCE && offer.lead() && offer.replica()) {
             renew(offer.group());
+            if (offer.terms() != null) {
+              dealt.add(offer.group());
+            }
           }
         });
   }
@@ -78,6 +86,7 @@ public final class Regrouper {
       }
     }
     pending.values().removeIf(deadline -> deadline < site.nowMillis());
+    dealt.retainAll(pending.keySet());
   }
 
   private void renew(long group) {
@@ -119,6 +128,7 @@ public final class Regrouper {
     Load after = to.plus(site.meter().traffic(view.group()), 0, 1);
     return after.stored() > ceiling()
         || (giver != null
+            && !dealt.contains(view.group())
             && after.stored()
                 > (1 + Tolerance.SHARE) * giver.load().stored() + tolerance.storedSpread());
   }

@@ -2,9 +2,11 @@ package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
+import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaView;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The offers, moves and splits under way on this node, as repair and balancing both see them. */
 public final class Relocations {
@@ -71,6 +73,18 @@ public final class Relocations {
   boolean mayReplace(Member to, Member from, ReplicaView view) {
     return LaneRules.mayJoin(to, from.id(), view, site.book())
         && overlap(to, view, from.id()) <= overlap(from, view, from.id());
+  }
+
+  /**
+   * The voter whose place a new leader would take, if it may take any. One in another zone takes
+   * that of the follower there, and then moves this node's replica.
+   */
+  long placeFor(Member leader, ReplicaView view) {
+    return Stream.concat(Stream.of(site.book().self()), site.book().members(view.voters()).stream())
+        .filter(from -> !view.voters().contains(leader.id()) && mayReplace(leader, from, view))
+        .findFirst()
+        .map(Member::id)
+        .orElse(Peers.NOBODY);
   }
 
   /**

@@ -48,6 +48,26 @@ public final class SplitPoints {
         .toList();
   }
 
+  /**
+   * If the range has all of one workspace that many of the points lie within: the edges, and only
+   * the points nearest to where it would be cut that many ways. Otherwise all the points.
+   */
+  static List<Position> coarsely(Bounds range, List<Position> points, int ways) {
+    List<Position> within =
+        points.stream().filter(point -> !point.equals(point.firstOfWorkspace())).sorted().toList();
+    if (ways < 2
+        || within.size() < ways
+        || within.getFirst().workspace() != within.getLast().workspace()
+        || !range.covers(Bounds.ofWorkspace(within.getFirst()))) {
+      return points;
+    }
+    List<Position> few = spread(within.getFirst().firstOfWorkspace(), 1);
+    for (int i = 1; i < ways; i++) {
+      few.add(within.get((int) Math.round((within.size() + 1.0) * i / ways) - 1));
+    }
+    return few;
+  }
+
   /** Those that would really divide the range, in order, and no more than fit in one entry. */
   public static List<Position> inside(Bounds range, Collection<Position> points) {
     return points.stream()

@@ -40,7 +40,8 @@ final class SimulatedOperator {
 
   /** Most often it soon lets the ranges merge again. */
   void split(String workspace, int ways, long stallMs) {
-    ask(new AdminRequest.Split(workspace, ways, null, stallMs));
+    // The widest splits also ask for more servers than a range has replicas.
+    ask(new AdminRequest.Split(workspace, ways, null, stallMs, ways == 8 ? 4 : null));
     if (random.chance(0.7)) {
       world.after(
           random.scaleBetween(50 * MILLI, 4_000 * MILLI),

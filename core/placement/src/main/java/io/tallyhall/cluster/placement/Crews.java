@@ -1,0 +1,211 @@
+package io.tallyhall.cluster.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.directory.SharedSettingsCache;
+import io.tallyhall.cluster.load.Traffic;
+import io.tallyhall.cluster.messaging.RouteFinder;
+import io.tallyhall.cluster.placement.BalancePlanner.Way;
+import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.LedRange;
+import io.tallyhall.replication.ReplicaView;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Places the slices of hot workspaces, and of those that an operator has spread. Each is led by as
+ * few servers as it needs ({@link Crew}), and balancing moves the other ranges around them.
+ */
+public final class Crews implements Splitter.Dealing {
+  private static final long STEP_GAP_MILLIS = 10;
+
+  private final Site site;
+  private final SharedSettingsCache sharedSettings;
+  private final Parts parts;
+  private final MoveRequester moveRequester;
+  private final SliceDealer dealer;
+  private final CrewKeeper keeper;
+
+  /** Those whose rules are in force, by home. */
+  private final Map<Position, Crew> crews = new TreeMap<>();
+
+  private boolean active;
+  private boolean stepDue;
+
+  public Crews(
+      Site site,
+      SharedSettingsCache sharedSettings,
+      Parts parts,
+      Offers offers,
+      LeadershipTransfer handover,
+      MoveRequester moveRequester,
+      Relocations relocations,
+      Regrouper regrouper,
+      Splitter splitter,
+      RouteFinder finder) {
+    this.site = site;
+    this.sharedSettings = sharedSettings;
+    this.parts = parts;
+    this.moveRequester = moveRequester;
+    this.dealer = new SliceDealer(site, parts, offers, handover, relocations, regrouper, splitter);
+    this.keeper = new CrewKeeper(site, offers, moveRequester, relocations, finder);
+    splitter.dealBy(this);
+  }
+
+  /** Returns whether this node wants to hear of more nodes. */
+  boolean tick(boolean enabled) {
+    active = enabled;
+    Set<Position> homes = new TreeSet<>(crews.keySet());
+    for (ReplicaView view : site.meter().inFocus()) {
+      Bounds bounds = view.bounds();
+      if (view.group() != Groups.DIRECTORY && bounds != null && bounds.withinOneWorkspace()) {
+        homes.add(bounds.first().firstOfWorkspace());
+      }
+    }
+    return step(homes);
+  }
+
+  @Override
+  public void deal(List<Long> slices) {
+    parts.tick(moveRequester::isMoving);
+    Map<Position, Crew> seen = new TreeMap<>();
+    for (long group : slices.reversed()) {
+      ReplicaView slice = site.replicas().view(group);
+      if (active && slice != null && slice.serving()) {
+        Position home = requireNonNull(slice.bounds()).first().firstOfWorkspace();
+        dealer.deal(seen.computeIfAbsent(home, this::look), slice);
+      }
+    }
+    stepSoon();
+  }
+
+  @Override
+  public boolean isLeaving(long slice) {
+    return parts.isPromised(slice) && site.replicas().leads(slice);
+  }
+
+  /** Whether these rules place that slice. */
+  boolean places(Bounds slice) {
+    return crews.containsKey(slice.first().firstOfWorkspace());
+  }
+
+  /** Whether balancing may move that range in that way. */
+  boolean leavesToBalancing(ReplicaView view, Way way) {
+    Bounds bounds = view.bounds();
+    Crew crew =
+        bounds != null && bounds.withinOneWorkspace()
+            ? crews.get(bounds.first().firstOfWorkspace())
+            : null;
+    if (crew == null) {
+      return !parts.isPromised(view.group());
+    }
+    return way == Way.FOLLOWED_COPY && crew.isWide() && !Crew.isHome(view);
+  }
+
+  /** Notes how that workspace stands now. */
+  private Crew look(Position home) {
+    List<ReplicaView> slices = parts.slicesOf(home);
+    int voters = slices.stream().mapToInt(slice -> slice.voters().size()).min().orElse(1);
+    // No more crews than fit in the cluster; in a small one, the workspace with most of the load.
+    double shares = Math.min(voters, site.peerLoads().overview().members() / 2.0);
+    var crew =
+        new Crew(
+            home,
+            slices,
+            trafficOf(slices),
+            Math.max(1, voters),
+            sharedSettings.serversOf(home),
+            sharedSettings.wasSplitByAnOperator(home),
+            shares * site.peerLoads().mean(site.meter().actual()).led());
+    if (!slices.isEmpty() && crew.isInForce()) {
+      crews.put(home, crew);
+    } else {
+      crews.remove(home);
+    }
+    return crew;
+  }
+
+  /**
+   * Keys are spread evenly, so any slices tell the whole. Those led here are measured, and the
+   * others only heard of. Home also has all checks and reads, which only its leader can tell apart.
+   */
+  private Traffic trafficOf(List<ReplicaView> slices) {
+    boolean leadsAny = slices.stream().anyMatch(ReplicaView::serving);
+    double rate = 0;
+    double claims = 0;
+    double width = 0;
+    int callers = 0;
+    for (ReplicaView slice : slices) {
+      Traffic traffic = site.meter().traffic(slice.group());
+      LedRange led = site.ranges().led(slice.group());
+      if (Crew.widthOf(slice) == 1) {
+        return traffic;
+      } else if (site.meter().isKnown(slice.group())
+          && (leadsAny ? led != null : !Crew.isHome(slice))) {
+        rate += traffic.rate() * (led == null ? 1 : SplitPolicy.divisibleShare(led));
+        claims += traffic.claims();
+        width += Crew.widthOf(slice);
+        callers = Math.max(callers, traffic.callers());
+      }
+    }
+    return width == 0 ? Traffic.NONE : new Traffic(rate / width, callers, claims / width);
+  }
+
+  private boolean step(Set<Position> homes) {
+    parts.tick(moveRequester::isMoving);
+    homes.forEach(this::look);
+    List<Crew> hottestFirst =
+        crews.values().stream()
+            .sorted(Comparator.comparingDouble(crew -> -crew.traffic().rate()))
+            .toList();
+    Set<Position> hot = new HashSet<>();
+    Set<Position> homesHere = new HashSet<>();
+    boolean wanting = false;
+    double standby = 0;
+    for (Crew crew : hottestFirst) {
+      boolean isMember = crew.isWarm() && !crew.isWide() && crew.homeReplica().isPresent();
+      standby += isMember ? standbyFor(crew) : 0;
+      if (active) {
+        wanting |= dealer.step(crew, !sharedSettings.isPinned(crew.bounds()), this::stepSoon);
+      }
+      if (active && crew.isHot()) {
+        hot.add(crew.home());
+        wanting |= keeper.step(crew, !homesHere.isEmpty(), this::stepSoon);
+      }
+      if (isMember) {
+        homesHere.add(crew.home());
+      }
+    }
+    dealer.tick(crews.keySet());
+    keeper.tick(hot);
+    site.meter().setCrews(homesHere, standby);
+    return wanting;
+  }
+
+  /** Home's replicas keep room to lead all that they hold, so they give away their other ranges. */
+  private static double standbyFor(Crew crew) {
+    double led =
+        crew.slices().stream().filter(ReplicaView::serving).mapToDouble(Crew::widthOf).sum();
+    return Math.max(0, crew.part(1).leading() - crew.part(led).leading());
+  }
+
+  private void stepSoon() {
+    if (!stepDue) {
+      stepDue = true;
+      site.timers()
+          .after(
+              STEP_GAP_MILLIS,
+              () -> {
+                stepDue = false;
+                step(new TreeSet<>(crews.keySet()));
+              });
+    }
+  }
+}

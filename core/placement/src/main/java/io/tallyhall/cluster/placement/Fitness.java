@@ -1,0 +1,33 @@
+package io.tallyhall.cluster.placement;
+
+import io.tallyhall.cluster.load.Load;
+
+/** Compares machines as leaders of a hot workspace, whose slowest leader sets its tail. */
+record Fitness(double usualPrice) {
+  /** Prices of like machines lie less far apart, and drift by less. */
+  private static final double FAR_DEARER = 1.5;
+
+  /** Of its time. A node that loses less may only be paying for the load that it has taken. */
+  private static final double ROBBED = 0.2;
+
+  static Fitness at(Site site) {
+    return new Fitness(site.peerLoads().usualPrice(site.meter().actual().price()));
+  }
+
+  boolean isPoor(Load node) {
+    return node.slow() != null
+        || node.lostShare() > ROBBED
+        || node.price() > FAR_DEARER * usualPrice;
+  }
+
+  /** The quicker half of the machines are good enough. */
+  boolean isFarDearer(Load node, Load other) {
+    return node.price() >= usualPrice && node.price() > FAR_DEARER * other.price();
+  }
+
+  boolean isClearlyWorse(Load node, Load other) {
+    return (node.slow() != null && other.slow() == null)
+        || node.isClearlyLessSteadyThan(other)
+        || (isFarDearer(node, other) && !other.isClearlyLessSteadyThan(node));
+  }
+}

@@ -1,0 +1,132 @@
+package io.tallyhall.cluster.placement;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.replication.ReplicaView;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+
+/**
+ * How much of a workspace's keys each node leads, counting the slices that are on their way. A node
+ * knows its own part exactly, and tells it in the reply to every offer of a slice.
+ */
+public final class Parts {
+  /**
+   * What an offer of a slice adds.
+   *
+   * @param most the widest part of the workspace that the taker may lead with it
+   * @param forLoad the giver cannot carry it, so it must not come back soon
+   */
+  record Terms(Position home, double width, double most, boolean forLoad) {}
+
+  /** A node's part, and the nodes that will follow it. */
+  record Standing(double width, List<Long> peers) {}
+
+  private record Holder(Position home, long node) {}
+
+  private record Heard(Standing standing, long untilMillis) {}
+
+  private record Promise(Position home, double width, long taker, long untilMillis) {}
+
+  /** Longer than a handover takes, or a copy to begin. */
+  private static final long PROMISE_MILLIS = 2_000;
+
+  private static final long HEARD_MILLIS = 10_000;
+
+  /** A node that has had to shed slices takes none for this long. */
+  private static final long RECOVERY_MILLIS = 30_000;
+
+  private final Site site;
+  private final Map<Long, Promise> promises = new HashMap<>();
+  private final Map<Holder, Heard> heard = new HashMap<>();
+  private long swampedMillis = Long.MIN_VALUE;
+
+  public Parts(Site site) {
+    this.site = site;
+  }
+
+  /** This node's replicas of that workspace's own ranges, in key order. */
+  List<ReplicaView> slicesOf(Position home) {
+    Bounds workspace = Bounds.ofWorkspace(home);
+    return site.routes().within(workspace, 2 * AdminRequest.MAX_WAYS).stream()
+        .map(range -> site.replicas().view(range.group()))
+        .filter(Objects::nonNull)
+        .filter(view -> view.bounds() != null && workspace.covers(view.bounds()))
+        .toList();
+  }
+
+  double widthLedBy(long node, Position home, List<ReplicaView> slices) {
+    double width = 0;
+    for (ReplicaView slice : slices) {
+      width += slice.leader() == node && !isPromised(slice.group()) ? Crew.widthOf(slice) : 0;
+    }
+    for (Promise promise : promises.values()) {
+      width += promise.taker() == node && promise.home().equals(home) ? promise.width() : 0;
+    }
+    Heard told = heard.get(new Holder(home, node));
+    return told == null ? width : Math.max(width, told.standing().width());
+  }
+
+  /** Whether that node shares ranges with another that has lately taken a part. */
+  boolean followsATaker(long node, Position home) {
+    return heard.entrySet().stream()
+        .filter(told -> told.getKey().home().equals(home))
+        .map(told -> told.getValue().standing())
+        .anyMatch(standing -> standing.width() > 0 && standing.peers().contains(node));
+  }
+
+  boolean isPromised(long group) {
+    return promises.containsKey(group);
+  }
+
+  void promise(long group, Terms terms, long taker) {
+    promises.put(
+        group, new Promise(terms.home(), terms.width(), taker, site.nowMillis() + PROMISE_MILLIS));
+  }
+
+  void withdraw(long group) {
+    promises.remove(group);
+  }
+
+  void noteSwamped() {
+    swampedMillis = site.nowMillis();
+  }
+
+  boolean admits(Terms terms) {
+    return swampedMillis < site.nowMillis() - RECOVERY_MILLIS
+        && standing(terms.home()).width() + terms.width() <= terms.most();
+  }
+
+  Standing standing(Position home) {
+    return new Standing(
+        widthLedBy(site.book().selfId(), home, slicesOf(home)),
+        List.copyOf(site.replicas().peers()));
+  }
+
+  void hear(long node, Position home, Standing standing) {
+    heard.put(new Holder(home, node), new Heard(standing, site.nowMillis() + HEARD_MILLIS));
+  }
+
+  /** Forgets the promises that have been kept, or that nobody is working on. */
+  void tick(LongPredicate isMoving) {
+    long now = site.nowMillis();
+    heard.values().removeIf(told -> told.untilMillis() < now);
+    promises
+        .entrySet()
+        .removeIf(
+            promise -> {
+              ReplicaView view = site.replicas().view(promise.getKey());
+              long taker = promise.getValue().taker();
+              boolean underWay =
+                  isMoving.test(promise.getKey())
+                      || (view != null
+                          && (view.bounds() == null || view.learners().contains(taker)));
+              return (view != null && view.leader() == taker)
+                  || (!underWay && promise.getValue().untilMillis() < now);
+            });
+  }
+}
