@@ -58,3 +58,27 @@ Against the `baseline` commit, alternating on three nodes (`f91530f` and the cod
 | ...CPU a decision, µs | 98, 96, 97 | 87, 84, 86 |
 
 So the gain is in the tail and in the peak. With a few fat callers at a moderate rate, a decision costs a third more CPU than it did.
+
+## Calls sent when they are due
+
+The driver used to send a batch and wait for all of it. A call thus waited for the rest of one batch and for the slowest of nine lanes in its own, and Tallyhall missed 10 ms at 475,000 a second, with a p99 of 17 and 52 ms against 7 and 9 when calls left on time.
+Now every system gets each call when it is due, and each call is timed to its own answer. A closed loop keeps up to 4,096 calls under way on each connection.
+
+Pipelining within one connection would not help the peers, since PostgreSQL runs a connection's commits one after another and Valkey's `WAIT` blocks its connection.
+So in the pipelined form a caller only decides its batch, and two other connections wait until a majority has synced the log past it. An answer is thus as durable as before, and PostgreSQL no longer holds the hot row's lock during the sync.
+
+These are single runs of 3 s on an otherwise idle 32-core EPYC VM, and two runs of Tallyhall on another. Cells give thousands of decisions a second, with the p99 in milliseconds.
+
+| | One limit: peak | At a given rate | 40,000 workspaces: peak | At a given rate |
+|---|--:|---|--:|---|
+| PostgreSQL | 354 | | 488 | 104: 6.6. 162: 11.1 |
+| ...pipelined | 464 | 114: 4.3. 171: 10.6. 247: 11.6 | 588 | 104: 3.8. 162: 4.2 |
+| Valkey | 383 | 66: 10.6. 104: 25.5 | 254 | 38: 7.8. 67: 8.0 |
+| ...pipelined | 334, on half the connections | 67: 13.1 | | |
+| Tallyhall | 2,300; 2,340 | 570: 8.4; 8.8. 950: 11.8; 10.9 | 1,800; 1,964 | 475: 8.0; 10.4. 760: 14.9; 16.5 |
+
+At their peaks PostgreSQL took 20 and 24 µs of CPU a decision, Valkey 4.6 and 6.9, and Tallyhall 6.8 to 7.4 and 8.2.
+**Pipelining raises PostgreSQL's peak by a fifth to a third, so Tallyhall's lead is 5.0 times on one limit and 3.1 to 3.3 on many.** At about 11 ms it decides nearly four times as much on one limit.
+Neither peer's limit at 10 ms on many workspaces was reached, so those rates are lower bounds. Each peak had one or two numbers of connections.
+
+Valkey gains nothing, probably because each batch that does not wait then gets a sync of its own. Three I/O threads lost too, on ten busy cores: 177,000 a second at 31 µs, against 240,000 at 7.

@@ -103,3 +103,17 @@ These are single runs of `restart-all`, cut to 32 s, on one quiet 32-core VM. Th
 
 So the opening, which had lost without an archive, was kept. It has not been timed on four real cores, where it competes with the replay.
 The measured handshake probably stopped at its first delegated task, and the kept one runs to its end. Reading the folder, at 0.7 to 1.3 s, is now the longest stage.
+
+## Short commands
+
+`status` took 2.0 to 2.4 s on eight crowded cores, nearly all of it in loading and setting up classes. The goal was a third of that. These ran in turn, two or three times.
+
+| | Seconds |
+|---|--:|
+| 0.7.0 | 2.4; 2.1; 2.3; 2.4; 2.0 |
+| Only the named command's options are read | 1.6; 1.4 |
+| ...with an ahead-of-time cache; with a class archive | 1.0, 1.1; 1.0, 1.1 |
+| **...with JSON and HTTP loaded on other threads instead** | 1.3; 1.2; 0.9 |
+| ...and the nodes' class archive too; one of its own | 1.3, 1.2, 0.9; 1.1, 1.2, 0.9 |
+
+**It takes half, so the goal is missed.** The archives save CPU but little time beside the threads, so none is used. Picocli's classes are too old a format for the cache, and the longest step left is to set up Jackson's mapper.

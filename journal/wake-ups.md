@@ -50,7 +50,7 @@ Three nodes on that VM got 20,000 charges a second. Their logs shared its one di
 | One lane | 163 | 1.55 |
 
 Each lane takes turns as fast as its syncs end, so its cost hardly depends on its calls. Every rule only trades waits for CPU, and that CPU is spent only while half the machine is idle. We kept the short waits.
-The cure is still to keep a light load in one lane, and to spread it when that fills. It needs new rules for founding, balancing and merging, and was not built.
+The cure is to keep a light load in one lane, and to spread it when that fills. That was [built later](packed-lanes.md).
 
 ## The final runs
 
