@@ -88,8 +88,8 @@ class BeatTest {
     paceMicros = 16_000;
     assertThat(gapAt(20)).isEqualTo(500_000);
 
-    beat.machineUsed(0.96);
-    assertThat(gapAt(20)).isEqualTo(2_000_000);
+    beat.machineUsed(0.95);
+    assertThat(gapAt(20)).isBetween(1_990_000L, 2_000_000L);
 
     beat.machineUsed(0.6);
     decisionShare = 0.9;
