@@ -97,6 +97,7 @@ class PlacementTest {
 
     leader.syncDelayNanos = 60_000_000;
     leader.turnDelayNanos = 40_000_000;
+    leader.isBusy = true;
     cluster.run(3_000);
     leader.ranges.overloaded = true;
     for (int second = 0; second < 15; second++) {
@@ -105,6 +106,7 @@ class PlacementTest {
     }
 
     leader.ranges.overloaded = false;
+    leader.isBusy = false;
     leader.syncDelayNanos = leader.turnDelayNanos = 0;
     cluster.run(3_000);
     leader.sendDelayNanos = 100_000_000;

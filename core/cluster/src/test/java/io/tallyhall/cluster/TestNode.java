@@ -8,6 +8,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryState;
 import io.tallyhall.cluster.directory.ReportBatch;
 import io.tallyhall.cluster.identity.DisplacedException;
+import io.tallyhall.cluster.load.CoreTimes;
 import io.tallyhall.cluster.membership.Adoption;
 import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.messaging.RouteFinder;
@@ -59,6 +60,9 @@ final class TestNode implements Clock {
   /** How long it waits for a core before each turn. */
   long turnDelayNanos;
 
+  /** That delay is its own work instead, which fills its thread. */
+  boolean isBusy;
+
   int format = ClusterFormat.NEWEST;
   long retentionMs = 86_400_000;
   long maxClockJumpMs = 3_600_000;
@@ -89,6 +93,8 @@ final class TestNode implements Clock {
   private int run;
   private boolean turnsHeld;
   private long wakeNanos;
+  private long ranNanos;
+  private long askedNanos;
 
   TestNode(TestCluster world, String name, BootstrapSettings bootstrap) {
     this.world = world;
@@ -159,6 +165,17 @@ final class TestNode implements Clock {
       cluster = null;
       throw new UncheckedIOException(e);
     }
+    cluster
+        .resources()
+        .watch(
+            new CoreTimes() {
+              @Override
+              public long ofThread() {
+                ranNanos += isBusy ? world.nanos() - askedNanos : 0;
+                askedNanos = world.nanos();
+                return ranNanos;
+              }
+            });
     host.listen(cluster);
     cluster.messenger().deliverTo(ranges::deliver);
     cluster.start(host, ranges);
