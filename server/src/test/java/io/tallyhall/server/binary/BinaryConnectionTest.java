@@ -2,6 +2,7 @@ package io.tallyhall.server.binary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.cluster.messaging.RouteAnnouncer.Stake;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -31,6 +32,7 @@ class BinaryConnectionTest {
   private final CallerMemory memory = new CallerMemory(50_000, () -> 0);
 
   private BinaryConnection connection;
+  private DecisionBridge bridge;
   private int timesBehind;
 
   @BeforeEach
@@ -41,7 +43,7 @@ class BinaryConnectionTest {
   @SuppressWarnings("NullAway")
   private void open(boolean admitted) {
     channel = new EmbeddedChannel();
-    DecisionBridge bridge =
+    bridge =
         new DecisionBridge(null, new Unpaced(), 1 << 30, new SystemClock(), null);
     connection =
         new BinaryConnection(
@@ -67,26 +69,41 @@ class BinaryConnectionTest {
   }
 
   @Test
-  void routesTakeAPacketOfTheirOwnOnlyIfTheyLeadAwayOrNoAnswerComes() {
+  void routesTakeAPacketOfTheirOwnOnlyIfTheySaveATimeoutOrNoAnswerComes() {
     open(true);
     channel.freezeTime();
     askNothing();
     var routes = new Answer.Routes(List.of(new Route(1, Bounds.ALL, 1, 1, "a:1", List.of("a:1"))));
-    connection.announce(routes, true);
+    connection.announce(routes, Stake.A_TIMEOUT);
     channel.runPendingTasks();
     assertThat(channel.outboundMessages()).as("the hello, an answer and the routes").hasSize(3);
 
-    connection.announce(routes, false);
+    connection.announce(routes, Stake.NOTHING);
+    channel.runPendingTasks();
+    connection.announce(routes, Stake.A_REDIRECT);
     channel.runPendingTasks();
     askNothing();
     assertThat(channel.outboundMessages()).hasSize(4);
 
-    connection.announce(routes, false);
+    connection.announce(routes, Stake.NOTHING);
     channel.runPendingTasks();
     channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
     channel.runScheduledPendingTasks();
     channel.runPendingTasks();
     assertThat(channel.outboundMessages()).hasSize(5);
+  }
+
+  @Test
+  void aPacedCallerHearsOfAHandoverAtOnce() {
+    open(true);
+    channel.freezeTime();
+    bridge.expect(120_000, 200);
+    askNothing();
+    assertThat(connection.paceMicros()).isPositive();
+
+    connection.announce(new Answer.Routes(List.of()), Stake.A_REDIRECT);
+    channel.runPendingTasks();
+    assertThat(channel.outboundMessages()).as("the hello, an answer and the routes").hasSize(3);
   }
 
   @Test
