@@ -2,7 +2,6 @@ package io.tallyhall.server.binary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhall.cluster.messaging.RouteAnnouncer.Stake;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -12,6 +11,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
+import io.tallyhall.cluster.messaging.RouteAnnouncer.Stake;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.FrameFilter;
 import io.tallyhall.server.net.IoThread;
@@ -43,8 +43,7 @@ class BinaryConnectionTest {
   @SuppressWarnings("NullAway")
   private void open(boolean admitted) {
     channel = new EmbeddedChannel();
-    bridge =
-        new DecisionBridge(null, new Unpaced(), 1 << 30, new SystemClock(), null);
+    bridge = new DecisionBridge(null, new Unpaced(), 1 << 30, new SystemClock(), null);
     connection =
         new BinaryConnection(
             channel,

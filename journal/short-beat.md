@@ -1,0 +1,67 @@
+# A shorter beat, a pace for each connection, and routes with answers
+
+## The beat
+
+`Beat` counted waits for a core as fullness, and took 40% of the cores for full. A paced caller also asked for an eighth of its pace. So servers of four cores turned every 1.1 to 2 ms while a third of their time was idle, and a call meets about three turns.
+
+A prototype had three nodes of two cores on one machine, each half busy, with a charge for each packet. Each beat ran three times, in turn.
+
+| | Median, ms | CPU, % of a core |
+|---|--:|--:|
+| 0.7.0 | 9.4 to 9.6 | 101 to 103 |
+| A beat of 0.5 ms | 5.7 to 6.1 | 118 to 122 |
+| A beat of 0.3 ms, and so no rounds | 5.0 to 5.6 | 133 to 141 |
+| Peers and syncs wake the thread between beats | 6.4 to 7.4 | 116 to 129 |
+| Polling, with no sleep | 5.3 to 5.7 | 182 to 183 |
+
+The old rules now give at most 0.5 ms while there is idle time. That bound rises to 2 ms as the decision thread, the machine or the node's share of the cores fills. A light load has the beat that it had.
+
+On 24 servers, `brief-slice.json` changed its rule every 6 s within one run. Each figure is from one such stretch. The callers used [relays](relays.md) in all of these.
+
+| | The old beat | The new |
+|---|--:|--:|
+| The hot workspace's median, unsplit, ms | 23.2; 20.9 | 21.2; 19.3 |
+| The fleet's median in that run | 13.6; 14.0 | 12.9; 14.1 |
+| ...and in a run with the workspace spread | 16.9; 16.2 | 16.3; 15.6 |
+| A mean decision thread, running and waiting, % | 33/17; 33/18 | 35/22; 35/22 |
+
+**The gain is about 0.5 ms for the fleet and under 2 for the hot workspace, and not the prototype's 4.** No p99 changed by more than its noise. A real decision thread waits for a core for over half as long as it runs, so shorter turns soon fill it, and the beat lengthens again.
+The hot leader made about 440 syncs a second, where it had made 280 to 330.
+
+A fixed beat of 0.35 ms, with no rounds, took about 2 ms more off the medians in one stretch of two, and nothing in the other. It woke the I/O threads about 7,000 times a second in place of 4,000, and was not kept: those hosts take more from a busier machine.
+
+## The pace
+
+All of a thread's connections had one pace. So a node that forwards thousands of HTTP calls a second waited as long as a caller with 500, to save a few frames.
+Calls wait for the sum of `rate × pace / 2`, and frames number the sum of `1 / pace`. The first is least for a given second if each pace goes by one over the square root of its rate. `Pace` now steers that of a connection with 500 calls a second, and derives the others.
+
+Answers are no longer held for the rest of their frame at a pace under 3 ms. Such frames overlap, so each answer waited for the whole 2 ms.
+
+Thin connections were never the ones with a long pace: one that would gather under two calls has none. The fleet's connections, and the hot workspace's on twenty servers, send each call at once.
+
+| With direct callers, the hot workspace's median, ms | The old beat and pace | Both new |
+|---|--:|--:|
+| Unsplit | 20.8; 21.6 | 17.9; 21.8 |
+| A crew of three | 28.4; 26.7 | 26.5; 20.2 |
+| Spread over the fleet | 21.8; 20.1 | 19.6; 20.0 |
+
+The pace was not timed apart from the beat, nor with callers that send HTTP batches, for whom it should matter most.
+
+## Routes
+
+Each handover of a slice was announced to every connection in a packet of its own. That is some 600 packets on a server of the rig, to save a thin connection one redirect, and two thirds of them never call that workspace.
+Such news now waits up to 100 ms for an answer to travel with, as the other steps of a move [already did](packets.md). A paced caller still hears at once, since a whole frame of its calls would be sent on. So does everybody when a frozen or robbed leader has been replaced. This was not timed.
+
+## What stands in the way of the median
+
+The goal is two bare round trips and 5 ms, which was 10 to 13 ms on those days. The hot workspace had 18 to 28.
+
+| Part of an unsplit call's 21 ms | ms |
+|---|--:|
+| Waiting for its frame | 6 to 8 |
+| To the leader and back | 3 |
+| In the leader: a round trip to a follower, and its sync | 3.5 |
+| In the leader: turns, rounds and waits for a core | 5 |
+| The rest, in the caller and in held answers | 2 to 3 |
+
+The first row goes only with a thin spread, whose servers are fuller and take 11 to 13 ms for a call. The fourth fell to 1.5 ms on a leader that had no callers of its own. No shape that we tried has both.
