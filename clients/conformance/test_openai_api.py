@@ -7,6 +7,7 @@ import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -111,6 +112,13 @@ def test_it_serves_through_an_outage_and_bills_once(tmp_path: Path) -> None:
         with started(cluster, spool, signal.SIGTERM) as url:
             eventually(lambda: not any(spool.iterdir()))
             assert money() == (50 * COST, 0)
+            headers = {"Authorization": f"Bearer {sdk.api_key}"}
+            days = httpx.get(f"{url}/v1/usage/daily", headers=headers, timeout=60).json()
+            assert days["status"] == "ok"
+            assert all(day["labels"] == {"model": "large"} for day in days["history"])
+            window = {"from": datetime.now(UTC), "before": datetime.now(UTC) + timedelta(days=32)}
+            rows = seller("invoice", org=org, **{k: at.isoformat() for k, at in window.items()})
+            assert ("money", 50 * COST) in [(row["name"], row["used"]) for row in rows["usage"]]
             words: Any = [{"role": "user", "content": "one " * 5_000}]
             with customer(org).chat.completions.create(
                 model="large", messages=words, stream=True

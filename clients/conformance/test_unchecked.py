@@ -68,6 +68,7 @@ class Case:
                     amounts={"tokens": int(amount)},
                     plain="plain" in options,
                     after_ms=None if "closed" in options else 200 if is_frozen else 60_000,
+                    ttl_ms=5_000 if "brief" in options else 600_000,
                     key=options.get("key"),
                     subject=options.get("subject"),
                     labels=self._labels,
@@ -98,6 +99,8 @@ class Case:
                 eventually(lambda: wanted in [json.loads(it)["amounts"] for it in self._bills()])
             case ["billed", amount]:
                 eventually(lambda: self._figures() == (int(amount), 0))
+            case ["held", amount]:
+                assert self._figures() == (0, int(amount))
             case ["emptied"]:
                 eventually(lambda: not self._bills())
             case ["restart"]:

@@ -119,6 +119,7 @@ final class Steps {
     fields.path("labels").forEachEntry((name, value) -> labels.put(name, value.asText()));
     ScopeTerms terms =
         ScopeTerms.of(fields.path("workspace").asText(), amounts(fields.path("amounts")))
+            .withTtl(Duration.ofMillis(fields.path("ttl_ms").asLong(60_000)))
             .by(party(fields))
             .labelled(Labels.of(labels));
     if (fields.has("key")) {

@@ -90,7 +90,14 @@ async function read(reader, count) {
 
 async function open(client, fields) {
   const { workspace, amounts, key, subject, labels, after_ms: uncheckedAfterMs } = fields;
-  const options = { key, subject, labels, uncheckedAfterMs, growBy: fields.grow_by };
+  const options = {
+    key,
+    subject,
+    labels,
+    uncheckedAfterMs,
+    growBy: fields.grow_by,
+    ttlMs: fields.ttl_ms,
+  };
   if (fields.model) {
     options.prices = new PriceList("money", "v1", { large: fields.per_million }).of(fields.model);
   }

@@ -47,6 +47,7 @@ def connect(fields: Any) -> object:
 async def open_scope(client: Any, fields: Any) -> object:
     options = {name: fields.get(name) for name in ("key", "subject", "labels")}
     options["unchecked_after"] = fields["after_ms"] / 1000 if "after_ms" in fields else None
+    options["ttl"] = fields.get("ttl_ms", 60_000) / 1000
     stack = AsyncExitStack()
     enter = stack.enter_async_context if IS_ASYNC else stack.enter_context
     reservation = client.reservation if fields.get("plain") else client.stream_reservation

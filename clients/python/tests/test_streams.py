@@ -2,13 +2,14 @@
 
 import asyncio
 import gc
+import json
 import threading
 from collections.abc import AsyncIterator, Generator, Iterator
 from contextlib import contextmanager
 
 import pytest
-from script import ALLOWED, COMMITTED, Script, agree, until
-from tallyhall import Reservation, _generators, _scope
+from script import ALLOWED, BUSY, COMMITTED, URLS, Script, agree, until
+from tallyhall import Client, Refused, Reservation, Unchecked, _generators, _scope
 
 NINE = {"tokens": 9}
 TTL = 0.3
@@ -147,3 +148,28 @@ def test_a_generator_can_be_collected_on_a_thread_that_its_bill_needs() -> None:
     assert collected.wait(30)
     client.close()
     assert bills(script) == [1]
+
+
+def test_a_returned_stream_that_is_dropped_unread_ends_its_scope(script: Script) -> None:
+    with script.client().stream_reservation("w", NINE, ttl=TTL) as hold:
+        hold.estimate({"tokens": 2})
+        stream = hold.until(["one", "two"])
+    outlast_collections(script)
+    drop(stream)
+    del stream
+    until(lambda: bills(script) == [2])
+
+
+def test_in_an_outage_a_hold_grows_from_the_cap_until_that_is_spent() -> None:
+    kept: list[str] = []
+    script = Script(ALLOWED, BUSY | {"retry_after_ms": 10**7})
+    client = Client(
+        URLS, timeout=60, transport=script, unchecked=Unchecked({"tokens": 20}, kept.append)
+    )
+    with client.stream_reservation("w", NINE, grow_by=NINE, unchecked_after=60) as hold:
+        stream = hold.until(range(100), lambda _: hold.use("tokens", 1))
+    with pytest.raises(Refused, match="cannot grow"):
+        list(stream)
+    # Its own 9, what a step or two took of the cap, and the chunk that passed them.
+    assert 9 + 9 < json.loads(kept[-1])["amounts"]["tokens"] <= 9 + 20 + 1
+    client.close()

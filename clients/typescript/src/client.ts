@@ -109,7 +109,7 @@ export class Client extends Calls {
     return { spool, waitMs };
   }
 
-  /** Bills what a spool was given, once however often it is called. Keep it unless `committed`. */
+  /** Bills what a spool was given, once however often it is called. Keep it unless `committed` or `reported`. */
   async settle(bill: string): Promise<Settled> {
     this.#checkNotClosed();
     return settleKept(this.#resender, bill);

@@ -17,6 +17,8 @@ export interface KeptBill extends Details {
   amounts: Amounts;
   began_at: string;
   unchecked: boolean;
+  /** Its work may go on, so settling it must not end its hold. */
+  running?: boolean;
 }
 
 export async function settleKept(
@@ -37,7 +39,12 @@ export async function settleKept(
     const answer = await calls.release(workspace, key);
     return answer.status === "released" ? record(calls, bill) : answer;
   }
-  const answer = await calls.report(workspace, key, amounts, { final: true });
+  const answer = await calls.report(
+    workspace,
+    key,
+    amounts,
+    bill.running ? { ttlMs: 1 } : { final: true },
+  );
   return answer.status === "not_found" || answer.status === "conflict"
     ? record(calls, bill)
     : answer;

@@ -240,7 +240,7 @@ export class Scope implements Reservation {
     const reserving = this.#reserve(amounts);
     try {
       const reserved = await unlessAborted(reserving, signal);
-      if (!isOpen(reserved) && !(isUndecided(reserved) && (await this.#startUnchecked()))) {
+      if (!isOpen(reserved) && !(await this.#startUnchecked(reserved))) {
         const problem = reserved.allowed ? "the hold has already ended" : "nothing was reserved";
         throw new RefusedError(problem, reserved);
       }
@@ -313,7 +313,11 @@ export class Scope implements Reservation {
     }
   }
 
-  async #startUnchecked(): Promise<boolean> {
+  async #startUnchecked(reserved: AnyAnswer): Promise<boolean> {
+    // With a cause it was most likely just refused, as for a wrong token.
+    if (!isUndecided(reserved) || (reserved as AnyAnswer).cause) {
+      return false;
+    }
     const { spool } = this.#fallback ?? {};
     if (!spool || spool.denials.isClosed(this.#log.workspace, this.#log.details)) {
       return false;
@@ -365,7 +369,7 @@ export class Scope implements Reservation {
   #keepUnlessSafe(totals: Amounts): void {
     if (!this.#tally.isSafe(totals) && exceeds(this.#tally.totals, this.#spooled ?? {})) {
       this.#spooled = this.#tally.totals;
-      void this.#fallback?.spool.keep(this.#kept(this.#spooled));
+      void this.#fallback?.spool.keep({ ...this.#kept(this.#spooled), running: true });
     }
   }
 

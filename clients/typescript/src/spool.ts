@@ -90,7 +90,8 @@ export class Spool {
     this.#due.add(due);
     if (this.#workers < MAX_AT_ONCE) {
       this.#workers++;
-      void resendInRounds(Number.POSITIVE_INFINITY, () => this.#work());
+      const resend = () => resendInRounds(Number.POSITIVE_INFINITY, () => this.#work());
+      void this.#work().then((isDone) => (isDone ? undefined : resend()));
     }
   }
 

@@ -7,6 +7,7 @@ the highest totals once.
 import json
 from dataclasses import asdict, dataclass
 from datetime import UTC, datetime, timedelta
+from typing import Any
 
 from tallyhall._answers import Amounts, Answer, Labels, check_amounts
 from tallyhall._call import Call
@@ -22,6 +23,8 @@ class KeptBill:
     amounts: Amounts
     began_at: str
     unchecked: bool
+    # Its work may go on, so settling it must not end its hold.
+    running: bool = False
     subject: str | None = None
     member: str | None = None
     labels: Labels | None = None
@@ -36,7 +39,8 @@ class KeptBill:
             if not answer:
                 return answer
         else:
-            report = BUILD.report(self.workspace, self.key, self.amounts, final=True)
+            ending: dict[str, Any] = {"ttl": 0.001} if self.running else {"final": True}
+            report = BUILD.report(self.workspace, self.key, self.amounts, **ending)
             answer = yield from resender.steps(self._dated(report))
             if answer.status not in ("not_found", "conflict"):
                 return answer

@@ -269,7 +269,7 @@ class Scope:
                 and self._spooled != self.tally.totals
             ):
                 self._spooled = self.tally.totals
-                self._spool.keep(self._kept(self._spooled))
+                self._spool.keep(replace(self._kept(self._spooled), running=True))
 
     def _kept(self, totals: Amounts) -> KeptBill:
         began_at, releases = (

@@ -43,7 +43,7 @@ final class Fallback {
   synchronized void keepUnlessSafe(Amounts sent, Amounts totals) {
     if (!sent.beyond(safe).isZero() && !totals.beyond(spooled).isZero()) {
       spooled = totals;
-      spool.keep(new KeptBill(reserve, totals, unchecked));
+      spool.keep(new KeptBill(reserve, totals, unchecked, /* running= */ true));
     }
   }
 
@@ -68,7 +68,7 @@ final class Fallback {
     if (unchecked) {
       spool.allowance.resize(reserve.key(), safe);
     }
-    return spool.takeOver(new KeptBill(reserve, safe, unchecked || releases));
+    return spool.takeOver(new KeptBill(reserve, safe, unchecked || releases, /* running= */ false));
   }
 
   private void madeSafe(Amounts totals) {

@@ -25,8 +25,9 @@ import java.util.function.Function;
  * totals once.
  *
  * @param scope says whose work it is, and when it began
+ * @param running its work may go on, so settling it must not end its hold
  */
-record KeptBill(Decide scope, Amounts totals, boolean unchecked) {
+record KeptBill(Decide scope, Amounts totals, boolean unchecked, boolean running) {
   /** Sends a call as it is, without giving it a time. */
   interface Send extends Function<Decide, CompletableFuture<Decision>> {}
 
@@ -37,6 +38,7 @@ record KeptBill(Decide scope, Amounts totals, boolean unchecked) {
     fields.put("amounts", totals.toMap());
     fields.put("began_at", Instant.ofEpochMilli(scope.firstSentAtMs()).toString());
     fields.put("unchecked", unchecked);
+    fields.put("running", running);
     fields.put("subject", scope.party().subject());
     fields.put("member", scope.party().member());
     fields.put("labels", scope.labels().isEmpty() ? null : scope.labels().toMap());
@@ -60,7 +62,10 @@ record KeptBill(Decide scope, Amounts totals, boolean unchecked) {
     Decide first =
         unchecked
             ? Decide.release(scope.workspace(), scope.key()).firstSentAt(System.currentTimeMillis())
-            : dated(Decide.finalReport(scope.workspace(), scope.key(), totals));
+            : dated(
+                running
+                    ? Decide.report(scope.workspace(), scope.key(), totals, 1)
+                    : Decide.finalReport(scope.workspace(), scope.key(), totals));
     return send.apply(first)
         .thenCompose(
             it ->
@@ -107,7 +112,11 @@ record KeptBill(Decide scope, Amounts totals, boolean unchecked) {
                 OffsetDateTime.parse((String) field(fields, "began_at"))
                     .toInstant()
                     .toEpochMilli());
-    return new KeptBill(scope, totals, (Boolean) field(fields, "unchecked"));
+    return new KeptBill(
+        scope,
+        totals,
+        (Boolean) field(fields, "unchecked"),
+        Boolean.TRUE.equals(fields.get("running")));
   }
 
   private static Object field(Map<?, ?> fields, String name) {

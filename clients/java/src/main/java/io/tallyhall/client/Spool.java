@@ -3,6 +3,7 @@ package io.tallyhall.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tallyhall.api.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -139,7 +140,7 @@ final class Spool {
       queue.add(due);
       thread.schedule(this::work, PAUSE_MS, MILLISECONDS);
       return;
-    } else if (decision.isSettled()) {
+    } else if (decision.isSettled() || decision.answer() instanceof Answer.Reported) {
       delete(due.file);
     } else if (folder == null || due.file == null || !folder.refused(due.file)) {
       log("a bill stays in the spool, unbilled: " + due.text, decision.answer());

@@ -270,7 +270,10 @@ public final class TallyhallClient implements AutoCloseable {
     return withReservationAsync(terms, work.compose(Reservation::countingFromZero));
   }
 
-  /** Bills what a spool was given, once however often it is called. Keep it unless committed. */
+  /**
+   * Bills what a spool was given, once however often it is called. Keep it unless committed or
+   * reported.
+   */
   public Decision settle(String bill) {
     return await(() -> settleAsync(bill));
   }
