@@ -84,7 +84,11 @@ export class Scope implements Reservation {
     workspace: string,
     amounts: Amounts,
     options: ReserveOptions,
-    { fallback, prices, steps }: { fallback?: Fallback; prices?: Prices; steps: Amounts },
+    {
+      fallback,
+      prices,
+      steps = {},
+    }: { fallback?: Fallback; prices?: Prices; steps?: Amounts } = {},
   ) {
     const { firstSentAt = new Date(), ttlMs = 60_000 } = options;
     // The cluster bills a hold's highest total, so no other scope may ever get this one.
