@@ -5,6 +5,7 @@ const REFUSED_MS = 60_000;
 /** A younger file probably has a process that will replace it. Settling it too would only add a row. */
 const LEFT_MS = 5_000;
 const MAX_TAKEN = 10_000;
+const FILES_AT_ONCE = 100;
 
 /** A spool's files. None ever changes, so whoever has settled one may delete it. */
 export class SpoolFolder {
@@ -52,21 +53,21 @@ export class SpoolFolder {
       names.filter((it) => it.endsWith(".json")).map((it) => `${this.#path}/${it}`),
     );
     this.#refusedAt = new Map([...this.#refusedAt].filter(([file]) => files.has(file)));
-    let room = MAX_TAKEN - [...files].filter((file) => this.#taken.has(file)).length;
-    for (const file of files) {
-      const rests = performance.now() - (this.#refusedAt.get(file) ?? -REFUSED_MS);
-      if (!this.#taken.has(file) && rests >= REFUSED_MS && room > 0) {
-        const isLeft = await stat(file).then(
-          ({ mtimeMs }) => Date.now() - mtimeMs > LEFT_MS,
-          () => false,
-        );
-        const text = isLeft ? await readFile(file, "utf8").catch(() => undefined) : undefined;
-        if (text !== undefined) {
-          this.#taken.add(file);
-          room--;
-          take(text, file);
-        }
+    const room = MAX_TAKEN - [...files].filter((file) => this.#taken.has(file)).length;
+    const rests = (file: string) => performance.now() - (this.#refusedAt.get(file) ?? -REFUSED_MS);
+    const due = [...files].filter((file) => !this.#taken.has(file) && rests(file) >= REFUSED_MS);
+    const takeIfLeft = async (file: string) => {
+      if (Date.now() - (await stat(file)).mtimeMs > LEFT_MS) {
+        const text = await readFile(file, "utf8");
+        this.#taken.add(file);
+        take(text, file);
       }
+    };
+    for (let first = 0; first < Math.min(due.length, room); first += FILES_AT_ONCE) {
+      // Another process may have settled some.
+      await Promise.allSettled(
+        due.slice(first, Math.min(first + FILES_AT_ONCE, room)).map(takeIfLeft),
+      );
     }
     unrefTimer(() => this.#isClosed || this.watch(take), SCAN_MS);
   }
