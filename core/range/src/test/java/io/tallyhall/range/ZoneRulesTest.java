@@ -7,12 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +73,42 @@ class ZoneRulesTest {
     assertPeriod(last, "2027-01-17T09:00:00Z", "2027-01-18T07:00:00Z", 0);
     assertThat(usageAt("2027-01-16T08:30:00Z")).isEqualTo(first);
     rig.assertSound();
+  }
+
+  @Test
+  void aReplacedLimitsLastPeriodKeepsItsBoundsForEachSubject() {
+    readSubjectsAroundNewRules(1);
+  }
+
+  @Test
+  void alsoInARangeThatIsSplitOffLater() {
+    readSubjectsAroundNewRules(4);
+  }
+
+  private void readSubjectsAroundNewRules(int ways) {
+    useOffset(-8);
+    var daily = new LimitSpec("tokens", PeriodKind.DAY, ZONE, null, Per.SUBJECT);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "tokens", daily, 100, null, 0));
+    List<Party> users = IntStream.range(0, 8).mapToObj(i -> Party.of("user" + i)).toList();
+    users.forEach(
+        it ->
+            PlansTest.decided(
+                rig, Request.Decide.charge(Rig.SHOP, it.toString(), Rig.tokens(5)).by(it)));
+    long atMs = rig.millis();
+    rig.skipTo(atMs + 86_400_000);
+    Function<Party, Answer> read =
+        it -> PlansTest.decided(rig, new ReadSubject(Rig.SHOP, it, atMs));
+    read.apply(users.getFirst());
+    LimitSpec inUtc = daily.withCalendar("UTC", null);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "tokens", inUtc, 100, null, 0).replacing());
+    List<Answer> before = users.stream().map(read).toList();
+    assertThat(((Answer.Usage) before.getFirst()).limits()).anyMatch(row -> row.used() == 5);
+    if (ways > 1) {
+      rig.split(ways);
+    }
+    useOffset(-9);
+
+    assertThat(users.stream().map(read)).containsExactlyElementsOf(before);
   }
 
   @Test

@@ -136,8 +136,11 @@ public final class WholeAccount {
   public static void install(Account whole, Account blank, long nowMs) {
     Account holder =
         blank.shared
-            ? AccountShares.divide(
-                whole, blank.holder(), new Bounds(blank.first(), Position.MAX), 0, nowMs)
+            ? AccountShares.withPeriodsOfSubjects(
+                AccountShares.divide(
+                    whole, blank.holder(), new Bounds(blank.first(), Position.MAX), 0, nowMs),
+                whole,
+                nowMs)
             : whole;
     Account share = blank.isHome() ? whole : holder;
     blank.adopt(share.limitSet);

@@ -359,13 +359,17 @@ public final class Accounts implements LedgerPart<Accounts> {
       if (ledger.usesFormat8() && parent.isHome()) {
         SoftHolds.gatherIfBeyondItsShare(parent);
       }
-      child.put(
+      Account share =
           AccountShares.divide(
               parent,
               HolderName.of(first, generation),
               upper,
               keyShare(first, upper.last()) / claims,
-              ledger.timeMs()));
+              ledger.timeMs());
+      child.put(
+          ledger.usesFormat8()
+              ? AccountShares.withPeriodsOfSubjects(share, parent, ledger.timeMs())
+              : share);
       measure(parent);
     }
     return child;
