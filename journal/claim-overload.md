@@ -22,6 +22,8 @@ The weights in `Traffic` and `Escrow` are estimates from that profile. Their eff
 
 ## The weight of a start
 
+The weight has [since become three](scarce-cost.md#the-weight-of-a-start).
+
 `long-holds` at scale 1.5 on five nodes and 12 cores, cut to 24 s with shorter holds, from a cold start. One run each; the first was under a profiler.
 
 | Weight | Undecided | A verdict's time under overload, ms | Outcome |

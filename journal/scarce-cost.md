@@ -24,12 +24,14 @@ Probes counted each stage of a claim, and a profiler sampled the threads.
 - **Every collapse began in the second in which the budget was gathered.** The JVM threw away 41 compiled methods just then, nearly the whole path of a claim. The rehearsal had only a workspace with one limit and one meter.
 - **Home's node fills first.** Under overload the exchange took 73 to 95 ms, and a holder's log 24. That decision thread was running or waiting for a core 96% of the time.
 - **Reads feed the overload.** Once a census took over the callers' 100 ms, every read was sent again. Home then got 15,000 a second, worked out an answer for each, and nobody heard it.
+- **A node with long turns could not catch up.** It started at most 256 claims a turn. On 24 servers, one that had fallen to 84 turns a second refused 21,000 calls in that second.
 - **Any wait became refusals.** A range could park about 200 requests, which is 13 ms of its traffic. When home changed its leader, 24,339 calls were refused in that second.
 
 ## What changed
 
 | Change | What it gains by itself |
 |---|---|
+| A start counts as three calls where claims are pending, in place of eight | See [below](#the-weight-of-a-start) |
 | The rehearsal has a scarce workspace with three limits on two meters | 3 methods are thrown away when the budget is gathered, against 41. The compiler then has a fifth as much code to compile |
 | Equal reads share one answer, and one look at their periods | Not measured by itself. Those steps were about 1% of the three nodes' work, but all on home's thread |
 | Waiting commits are sorted only when somebody asks for the oldest | 4% of the profile |
@@ -41,6 +43,24 @@ Probes counted each stage of a claim, and a profiler sampled the threads.
 | One decision pays for a census, also if only the last census has shown it | See [below](#a-reserve-with-its-usage) |
 
 Side by side on quiet cores, a scarce call took 28.5 µs against 34.8, and an ample one 15.1. That build lacked the last loops and the change to a new claim's prefetch.
+
+### The weight of a start
+
+The weight of eight dated from when admission did not see a backlog of claims. A weight of one, tried before callers had credits, did not help: `scarce-crowd` collapsed all the same, and `long-holds` had a second of 2,621 ms.
+Three is about what a claim costs. These runs alternated on an empty 32-core VM, once each, with the options above and eight nodes. Both builds had probes, the other changes on this page, callers' credits and crews, but not yet the shorter beat.
+
+| Workload | Weight | Worst second's p99, ms | The neighbours' | `busy` | Reads' p99, ms | The CPUs' wait for their host, s |
+|---|--:|--:|--:|--:|--:|--:|
+| `long-holds --scale 2 --duration 52` | 8 | 201 | 67 | 180,282 | 307 | 83 |
+| | **3** | 112 | 38 | 2,112 | 80 | 14 |
+| `scarce-crowd --duration 44 --servers 8` | 8 | 5,538 | 3,277 | 200,682 | 6,488 | 14 |
+| | **3** | 142 | 77 | 10 | 199 | 26 |
+| `last-drop --duration 24` | 8 | 33 | 18 | 88 | 35 | 1 |
+| | **3** | 39 | 21 | 162 | 39 | 1 |
+
+Every audit was clean, with nothing undecided and every read answered. Eight servers led the workspace at the end of each run. The CPU for a decision was the same within 1%.
+The host disturbed the first run, and the third also had two changes of home's leader in its worst second. So the table may overstate the gain, and it needs repeating.
+The callers resent as the files say, and so used the late answers that a router keeps for a resend. `--library-resends` was not run.
 
 ### Why these are safe
 
@@ -59,9 +79,8 @@ The simulation loses messages between ranges, and catches `gap-skips-its-claims`
 | Claims of one write: home logs the whole command, and the holder only the copy | By the profile it saves the holder's first pass, about an eighth of a call's CPU, and 5 ms of 19. But it puts more on home's thread, which fills first. Each new leader would have to fence its predecessor at home before it served a key, and the feed, backups and wallets all rely on the holder's log having every claim |
 | A covered end is applied at its holder, and its room goes home as a sum | Its answer must still wait for home's log, or the next call could be denied wrongly. So must every replay of it, under any later leader. It would save about a tenth of the CPU, and no wait |
 | Ranges on home's servers share one sync or one log | A node already has one log and one sync for all its ranges. The three writes follow from each other, so they cannot share a turn |
-| A start counts as one call where claims are pending, and not as eight | Tried, since the worst seconds were those with full turns. `scarce-crowd` collapsed all the same, and `long-holds` had 2,621 ms in one run. The weight stays |
 
-The wrong guess was that the three writes were the fault. They explain the median, but the collapse came from cold code, a full thread at home, and refusals.
+The wrong guess was that the three writes were the fault. They explain the median, but the collapse came from cold code, a cap on starts, a full thread at home, and refusals.
 
 ## A reserve with its usage
 
@@ -88,4 +107,8 @@ Home would have to merge the holders' ends by their instants, and apply would ha
 
 ## What stands in the way
 
-FINAL
+- **Real servers miss the goal.** On 24 of them, `long-holds --scale 2` had 1,004 ms in the second after its split, 623 ms in one before it, and 87 ms in a usual second. With a weight of eight and an earlier form of credits, the split took 3,850 ms.
+  In the run with 3,850, the leaders were already three quarters occupied, and the split added drains, copies and handovers. A handover answers `unknown` to every claim under way.
+- **A scarce call still costs about twice an ample one,** and the rest of its profile is flat. We estimate that three servers carry about 60,000 claims a second, so a crew counts its claims when it works out its size. A scarce budget can therefore still make records move.
+- **Home's thread takes about 2 µs for every claim** of the workspace, beside its own share of the calls.
+- **Small runs on a crowded machine were mixed.** With the weight still at eight, `scarce-far` went from 237 to 210 ms. `last-drop --scale 0.35` went from 477 to 770 ms, while its neighbours went from 188 to 459. `scarce-split` and `scarce-hiccup` were not run.

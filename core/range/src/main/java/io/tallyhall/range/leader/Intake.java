@@ -24,11 +24,11 @@ public final class Intake {
   private static final int GROUP = 64;
 
   /**
-   * A claim is several times the work of a plain call, and takes twice the turns. Where calls
-   * become claims, fewer start, so that the turns stay short and the rest wait where they cost
-   * nothing.
+   * A claim is up to three times the work of a plain call. Where calls become claims, fewer start,
+   * so that the turns stay as short. A greater weight would keep a node with long turns from
+   * catching up; see journal/scarce-cost.md.
    */
-  private static final int CLAIM_WEIGHT = 8;
+  private static final int CLAIM_WEIGHT = 3;
 
   private final ProposalPipeline pipeline;
   private final LeaderContext node;
