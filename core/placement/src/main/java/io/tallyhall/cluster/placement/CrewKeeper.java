@@ -182,12 +182,16 @@ final class CrewKeeper {
     return true;
   }
 
-  /**
-   * Thirds leave room, so a usual machine will do for them, and a drifting price copies nothing.
-   */
+  /** A split crew is dear to copy, so a usual machine will do there, and no drift replaces one. */
   private static boolean isOutdone(Crew crew, Load own, Load other, Fitness fitness) {
-    return fitness.isClearlyWorse(own, other)
-        && (fitness.isPoor(own) || (crew.isUnsplit() && fitness.isFarDearer(own, other)));
+    if (fitness.isPoor(own)) {
+      return fitness.isClearlyWorse(own, other);
+    }
+    return crew.isUnsplit()
+        && !other.isClearlyLessSteadyThan(own)
+        && (crew.slices().getFirst().serving()
+            ? fitness.isFarDearer(own, other)
+            : fitness.isDearer(own, other));
   }
 
   /** An idle server shows little theft, so one that has had load to measure is a safer choice. */

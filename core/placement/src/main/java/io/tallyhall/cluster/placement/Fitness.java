@@ -7,6 +7,9 @@ record Fitness(double usualPrice) {
   /** Prices of like machines lie less far apart, and drift by less. */
   private static final double FAR_DEARER = 1.5;
 
+  /** Enough to replace a follower of an unsplit range, which no caller notices. */
+  private static final double DEARER = 1.3;
+
   /** Of its time. A node that loses less may only be paying for the load that it has taken. */
   private static final double ROBBED = 0.2;
 
@@ -23,6 +26,10 @@ record Fitness(double usualPrice) {
   /** The quicker half of the machines are good enough. */
   boolean isFarDearer(Load node, Load other) {
     return node.price() >= usualPrice && node.price() > FAR_DEARER * other.price();
+  }
+
+  boolean isDearer(Load node, Load other) {
+    return node.price() >= usualPrice && node.price() > DEARER * other.price();
   }
 
   boolean isClearlyWorse(Load node, Load other) {
