@@ -105,6 +105,15 @@ class FullFleetTest {
   }
 
   @Test
+  void anOperatorsNumberOfServersIsMetEvenWithADearOne() {
+    BusyFleet fleet = new BusyFleet(3, 1);
+    fleet.cluster.nodes.forEach(node -> fleet.capacity(node).slowness = 0.4);
+    fleet.capacity(fleet.cluster.node("n2")).slowness = 0.9;
+
+    assertThat(fleet.rampUp().spread(32, 3).run(10).hotLeaders()).isEqualTo(3);
+  }
+
+  @Test
   void anEmptiedSlowMachineIsGivenNoSlice() {
     BusyFleet fleet = new BusyFleet(24, 1);
     List<TestNode> hot = hotNodes(fleet);

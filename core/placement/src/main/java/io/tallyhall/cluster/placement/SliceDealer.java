@@ -98,7 +98,8 @@ final class SliceDealer {
       return;
     }
     Optional<MemberLoad> least =
-        followers(slice).min(Comparator.comparingDouble(node -> widthOf(node.member().id(), crew)));
+        followers(crew, slice)
+            .min(Comparator.comparingDouble(node -> widthOf(node.member().id(), crew)));
     if (least.isEmpty() || widthOf(least.get().member().id(), crew) + Crew.widthOf(slice) >= own) {
       return;
     }
@@ -133,7 +134,10 @@ final class SliceDealer {
                 slice -> !relocations.isBusy(slice.group()) && !regrouper.isPending(slice.group()))
             .filter(slice -> slice.waitsFor() == ReplicaView.Wait.NOTHING)
             .toList();
-    if (!crew.isWide() && offers.count() == 0 && leaveToAQuickerFollower(crew, movable, next)) {
+    if (!crew.isWide()
+        && crew.ordered() <= 1
+        && offers.count() == 0
+        && leaveToAQuickerFollower(crew, movable, next)) {
       return false;
     } else if (crew.isUnsplit() || (own <= crew.mostWidth() && !swamped)) {
       dueMillis.remove(crew.home());
@@ -255,7 +259,7 @@ final class SliceDealer {
       long group = slice.group();
       Offer offer = offers.of(slice, true, false, Offer.Reason.BALANCE, own);
       Optional<MemberLoad> taker =
-          followers(slice)
+          followers(crew, slice)
               .filter(node -> width.applyAsDouble(node) + Crew.widthOf(slice) <= most)
               .filter(node -> site.host().hasCaughtUp(group, node.member().id()))
               .filter(node -> mayAsk(node, offer))
@@ -355,12 +359,14 @@ final class SliceDealer {
     return offer.suits(node.load()) && !offers.hasJustRefused(node.member().id());
   }
 
-  private Stream<MemberLoad> followers(ReplicaView slice) {
+  /** An operator's number of servers counts for more than a price. */
+  private Stream<MemberLoad> followers(Crew crew, ReplicaView slice) {
     Fitness fitness = Fitness.at(site);
     Load own = site.meter().actual();
     return site.peerLoads().all().values().stream()
         .filter(node -> slice.voters().contains(node.member().id()))
-        .filter(node -> node.load().canLead() && !fitness.isClearlyWorse(node.load(), own));
+        .filter(node -> node.load().canLead() && !node.load().isClearlyLessSteadyThan(own))
+        .filter(node -> crew.ordered() > 1 || !fitness.isClearlyWorse(node.load(), own));
   }
 
   private void promiseLead(long group, Parts.Terms terms, long taker) {
