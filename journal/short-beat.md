@@ -45,7 +45,14 @@ Thin connections were never the ones with a long pace: one that would gather und
 | A crew of three | 28.4; 26.7 | 26.5; 20.2 |
 | Spread over the fleet | 21.8; 20.1 | 19.6; 20.0 |
 
-The pace was not timed apart from the beat, nor with callers that send HTTP batches, for whom it should matter most.
+The pace was not timed apart from the beat.
+
+### HTTP batches
+
+With every group sending HTTP batches, the rig ran once, on a build with these changes. No earlier build ran beside it. **It did not keep up.** The hot workspace's median was 70 ms and its worst second 12.5 s, and 72,656 calls of all groups were undecided. The audit was clean, and the bare tail was 39 ms.
+
+A mean server's two I/O threads ran for 77% of a core and waited for 73%, where binary callers give about 42 and 43. A decision took 126 µs of CPU, and not 87. Each node parses JSON and forwards over about 46 connections of 260 calls a second, which a pace can hardly fill.
+The undecided calls began when one server lost two to three of its cores. It had given up most of its ranges, but we think that its HTTP callers stayed with it. That was not traced.
 
 ## Routes
 
