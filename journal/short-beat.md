@@ -28,6 +28,10 @@ On 24 servers, `brief-slice.json` changed its rule every 6 s within one run. Eac
 **The gain is about 0.5 ms for the fleet and under 2 for the hot workspace, and not the prototype's 4.** No p99 changed by more than its noise. A real decision thread waits for a core for over half as long as it runs, so shorter turns soon fill it, and the beat lengthens again.
 The hot leader made about 440 syncs a second, where it had made 280 to 330.
 
+**The first bound cost headroom.** It began to rise only when the node's threads occupied half of the cores, which a hot leader hardly reaches. In the stretches above, such a server was 10 to 20% of a core busier with the new beat.
+In two later runs on a slow day, a mean server's I/O threads waited for a core for 51 and 52%, against 40 to 42 in three runs without the change, and the fleet's median was 27 ms against 21 to 25. Their hosts also took more, and other changes came with it.
+The worst second matters more than the median, so the bound now rises from 30 to 45% of the cores. By the occupancies above, a usual server then has 0.5 to 0.9 ms on a good day, and a hot leader 1.3 to 2 ms, nearly as before. **That setting has not been timed on the rig.** It lies between the two that were.
+
 A fixed beat of 0.35 ms, with no rounds, took about 2 ms more off the medians in one stretch of two, and nothing in the other. It woke the I/O threads about 7,000 times a second in place of 4,000, and was not kept: those hosts take more from a busier machine.
 
 ## The pace
@@ -52,7 +56,7 @@ The pace was not timed apart from the beat.
 With every group sending HTTP batches, the rig ran once, on a build with these changes. No earlier build ran beside it. **It did not keep up.** The hot workspace's median was 70 ms and its worst second 12.5 s, and 72,656 calls of all groups were undecided. The audit was clean, and the bare tail was 39 ms.
 
 A mean server's two I/O threads ran for 77% of a core and waited for 73%, where binary callers give about 42 and 43. A decision took 126 µs of CPU, and not 87. Each node parses JSON and forwards over about 46 connections of 260 calls a second, which a pace can hardly fill.
-The undecided calls began when one server lost two to three of its cores. It had given up most of its ranges, but we think that its HTTP callers stayed with it. That was not traced.
+The undecided calls began when one server lost two to three of its cores. It had given up most of its ranges, but an HTTP caller of `bench` changes its node only when a connection breaks. The calls were not traced to it.
 
 ## Routes
 

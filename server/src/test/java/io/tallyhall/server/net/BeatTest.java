@@ -83,8 +83,8 @@ class BeatTest {
   @Test
   void itPassesHalfAMillisecondOnlyAsIdleTimeRunsOut() {
     beat.machineUsed(0.6);
-    decisionShare = 0.55;
-    ioShare = 0.9;
+    decisionShare = 0.5;
+    ioShare = 0.65;
     paceMicros = 16_000;
     assertThat(gapAt(20)).isEqualTo(500_000);
 
@@ -95,9 +95,8 @@ class BeatTest {
     decisionShare = 0.9;
     assertThat(gapAt(20)).isBetween(1_400_000L, 1_430_000L);
 
-    beat = beat(Beat.AUTOMATIC, 2);
-    beat.machineUsed(0.6);
-    decisionShare = 0.5;
+    decisionShare = 0.55;
+    ioShare = 0.95;
     assertThat(gapAt(20)).as("its threads wait for cores").isBetween(990_000L, 1_010_000L);
   }
 
@@ -119,7 +118,7 @@ class BeatTest {
     beat.machineUsed(0.7);
     decisionShare = 0.8;
     ioShare = 0.9;
-    assertThat(gapAt(20)).isBetween(990_000L, 1_010_000L);
+    assertThat(gapAt(20)).isBetween(1_570_000L, 1_600_000L);
 
     singleCalls = true;
     for (int i = 0; i < 5; i++) {
