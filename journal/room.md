@@ -1,5 +1,7 @@
 # Placing by room
 
+A hot workspace's slices have since got rules of their own: see [crews](crews.md).
+
 ## The problem
 
 Placement counted requests. A split therefore gave two thirds of a hot range to followers that were already full, and an emptied slow machine looked like the best taker.

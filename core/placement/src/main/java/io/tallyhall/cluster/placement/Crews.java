@@ -80,7 +80,10 @@ public final class Crews implements Splitter.Dealing {
       ReplicaView slice = site.replicas().view(group);
       if (active && slice != null && slice.serving()) {
         Position home = requireNonNull(slice.bounds()).first().firstOfWorkspace();
-        dealer.deal(seen.computeIfAbsent(home, this::look), slice);
+        Crew crew = seen.computeIfAbsent(home, this::look);
+        if (!crew.slices().isEmpty()) {
+          dealer.deal(crew, slice);
+        }
       }
     }
     stepSoon();

@@ -1,0 +1,93 @@
+# Crews: how a hot workspace is split, and how many servers lead it
+
+## The problem
+
+On 24 real servers, the hot workspace's worst second came within three seconds of its split in six runs of eleven. On 200 it was 2,507 ms.
+The leader cut a slice at a time, and made every move itself. It lost calls, which are cheap, and kept its frames, which are dear:
+
+| 0.7.0's hot leader, in two runs on a small rig | Before | First second | Second | Third |
+|---|--:|--:|--:|--:|
+| Thousands of calls | 45 | 40–41 | 26–31 | 12–19 |
+| Thousands of frames | 6.5–6.6 | 5.7–6.1 | 6.2–6.3 | 5.9–6.3 |
+| Entries proposed | 310–350 | 530–640 | 870–960 | 1,600–2,500 |
+
+Left to itself, the service cut the workspace into 64 ranges at 20,000 calls a second, which tied it to the slowest server of the fleet.
+
+## The design
+
+[Placement](../core/placement.md#crews) has the rules. A split first cuts thirds, and hands two to the followers. From then on, a node that leads more than its part of the keys gives a slice to one that would then lead less.
+Keys are hashes, so a slice's width says exactly what part of the load it has, with no noise and no lag. That replaced three kinds of haste, the slicing loop, the planner's mode for spreading, and four thresholds for sudden load.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Each node acts on its own part, and the taker checks its own | A planner at home's leader | Home's routes to far slices are stale, and its leader is the busiest node |
+| At least N servers means that none leads over 1/N | Counting the leaders | No node knows that count. The price is that 32 slices on "at least 9" may take 11 servers |
+| A member moves only home, and the other slices follow | Moving a crew as a whole | The same rule gathers slices after a repair, a slow ramp or the end of an operator's spread |
+| Hot means as much as three mean nodes | Any workspace with 20,000 requests a second | There can then be no more crews than sets |
+
+## Which shape is the default
+
+These are runs of `brief-slice.json` on 24 servers of four cores, on one set of machines within an hour. They are single runs, and the builds differ in more than the shape. Times are in ms.
+
+| Build | Leaders at the end | The split's worst second | Median | Usual p99 | The fleet's usual p99 | CPU a decision, µs | Bare tail |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The old split, with the first credits | Not read | 6,128 | 32 | 66 | 58 | 86 | 32 |
+| The old split, with later credits | Not read | 2,310 | 29 | 77 | 55 | 86 | 29 |
+| Thirds, then eight servers; no credits | Not read | 1,794 | 42 | 157 | 87 | 87 | 34 |
+| Thirds, staying on the crew; with relays, which did not ship † | 4 | 479 | 28 | 63 | 40 | 82 | 22 |
+| Thirds, staying on the crew | 4 | 1,319 | 37 | 85 | 70 | 86 | 28 |
+| **Thirds, then a thin spread** | 22 | 492 | 33 | 92 | 86 | 88 | 32 |
+| The same | 18 | 317 | 31 | 72 | 67 | 88 | 32 |
+| The same, with followers replaced sooner and the thirds rehearsed | 19 | 1,278 | 36 | 106 | 92 | 91 | 37 |
+| The same | 21 | 2,621 | 38 | 176 | 120 | 93 | 32 |
+
+† Its audit found violations from a fault in that build's credits, which was mended before they shipped. The other audits were clean, with nothing undecided.
+
+In the last two runs a server and two or three generators lost over a core each, and the unsplit leader already had seconds of 400 to 620 ms. We cannot say whether the later changes or the machines made them worse.
+**The goal of three bare tails is missed in every run.**
+
+**Wrong guess: that a crew would have room.** Each member hears from all 200 callers, so a third costs its I/O thread about what the whole did. In both runs one member stayed overloaded, and shed slices to a fourth server.
+A crew's usual p99 was 1.2 and 1.6 times the fleet's, and the thin spread's 1.1 to 1.5 times. The crew saved no CPU that showed. A claim also takes about three times a call's work, so a crew that is enough on an ample budget is not on a scarce one.
+
+So **an operator's split spreads thinly**, over the emptier servers that are not clearly worse, and `servers` asks for any other number. A workspace that the service splits by itself gets a crew, and doubles it as its load needs.
+That case has not run on real servers at the brief's load. Claims that last for 3 s count as load too. That does move records while budget is scarce, but only where the set could not carry the claims.
+
+`peer-hot.json` reached 1,005,000 decisions a second on the 24 servers, with a clean audit. It had 8 leaders after 3 s and 20 after 8 s, and its p99 was under 100 ms from then on in most seconds.
+
+## The machines matter more than the shape
+
+The unsplit range's p99 was about 40 ms on a leader with a price of 0.6 to 0.8. At 1.1 it had seconds of 500 to 1,600 ms, and at 1.6 and more it collapsed for 20 s.
+In one run all three replicas had prices of 1.6 to 2.2. The first rule for replacing a member waited 10 s, and compared it with the median machine, so it fired only after 30 s. The collapse ended when the new member took the lead.
+
+A member is now compared with the best node that its leader's zone rules allow, for 3 s and the time of the copy. In the six runs with that rule, two members were replaced before the split each time, and no unsplit leader collapsed. Credits came with the same builds, so that gain is shared.
+With the same margin for a split crew, drifting prices replaced a member in the model within three minutes, which took 54 copies. So a split crew replaces only a member that is poor.
+
+Balancing used to hand a hot range to a follower that was 15% cheaper. On real servers that happened twice in one run, there and back, and cost seconds of 457 and 174 ms. It now takes a follower that is cheaper by a third.
+
+## What is left of the split
+
+Decisions fall to a fifth to a half of their rate for 200 to 500 ms, from the moment of the cut. The backlog then drains as fast as the three have room. Four nodes on one machine show the same at 48,000 calls a second: 196 ms against a usual 20.
+
+- In that run the leader lost nine compiled methods within 300 ms, and every replica lost `FloorCache.search` as it applied the cut. On real servers the compilers took 25 to 45% of a core on all three for those seconds.
+- A new slice's calls wait for its followers to confirm the time, which took 55 ms there. The handover ended 130 ms after the cut. The model needs a few milliseconds for each.
+- A profile of the leader showed no single cost.
+
+The finer cuts now wait a second, unless the leader is overloaded. On the real servers it was, so **that wait has not been measured by itself.** One local run with it, and with no traps in compiled code, had 41 ms against a usual 34 to 70.
+
+Next we would let a child inherit its parent's confirmed time, and name the followers as the thirds' first leaders, so that neither step holds a call.
+
+## What the model found
+
+| Fault | Change |
+|---|---|
+| Balancing copied whole thirds of a million requests a second, in the moment before their rate showed them to be hot | It never copies a range that alone outweighs a mean node. A rate that leaps is not smoothed |
+| Takers were overfilled while the giver knew only five of them, and passed slices on | For 3 s nobody gets more than its part |
+| The emptied crew gave away all but three slices each, and then took 33 replicas of other ranges | A spread that nothing needs makes no taker fuller than its giver |
+| A brief surge then made copies, since the giver had long been over its part | Its patience runs only while it has a taker |
+| Counting every workspace's frames once let balancing put all of a busy workspace on one node | They are counted once only in a crew |
+
+## Not done
+
+- A crew's ranges are still cut at 2 GiB, so a day of keys makes about 128 groups on three servers.
+- A workspace that cools at night is balanced like any other, and gathered again the next day. Only the wait for the copy's time damps that.
+- Whole-cluster simulations reach an operator's `servers`, but no rate that makes a crew. `CrewTest` and `FullFleetTest` run those rules on fake ranges.
