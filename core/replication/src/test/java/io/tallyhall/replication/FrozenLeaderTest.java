@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FrozenLeaderTest {
-  private static final int ADDED = 110;
+  private static final int ADDED = 150;
 
   @Test
   void aLeaderThatHasJustBecomeBusyIsReplacedWithinAQuarterOfASecond() {
