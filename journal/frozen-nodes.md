@@ -42,3 +42,22 @@ In the last run, 11 calls got no answer. We did not look up when they began. Its
 ## What it costs
 
 A busy node that stalls for 150 ms or more now loses its leaderships, which balancing later brings back. Before, it kept them through a stall of up to 0.6 s.
+
+## Silence by what the link usually does
+
+The fixed 150 ms was too long for a quiet machine, whose gaps are 8 to 20 ms. And a noisy link was never steady, so on a full core a freeze still cost the whole 0.6 s.
+A fixed 50 ms gave a p99 of 66 to 89 ms in a prototype, but real servers have gaps of 15 to 60 ms in ordinary seconds.
+
+Behind a stream of 100 messages a second, followers now stand after twice the longest gap of the last 4 to 8 s and 15 ms more. A factor of 2.5 took 64 ms on a quiet machine, which left too little for the election and the resend.
+
+| Choice | Why |
+|---|---|
+| Only ranges that are awake | A hiccup should not cost thousands of elections. The rest keep the older rules. |
+| A follower goes back if its leader speaks before the vote | After a reset it ignores the leader for 150 ms, which would turn a false alarm into a stall. |
+| Two pulses in a row end a stream | One may be for sleeping ranges, and a count holds even if a stalled reader gets them together. |
+| Only time spent listening counts | Nodes that stall together would otherwise depose each other. |
+| An elected leader announces at once, from 10 requests a second | Its announcement waited up to 100 ms for an answer to ride with, and quiet ranges had none. |
+
+In the simulation a frozen leader is replaced after 60 ms, where it took 220. In a run on 24 real servers, a follower stood twice, alone each time, so there was no election.
+In an overloaded run followers stood 11 times, and twice both did, after stalls of over 50 ms. The election alone gained little for callers, who waited out their timeouts of 100 and 250 ms until their routers followed too.
+[Robbed leaders](robbed-leaders.md#measured) has the waits.

@@ -45,3 +45,22 @@ The usual p99 was 35 ms. Nothing was undecided, and the audit was clean. It has 
 | Losing 10% of its packets | 1,794 | 2.0 s |
 | With 10% of its CPU | 317 | 2.0 s |
 | With a 200 ms disk | 73 while it lasted | Reported as never: p99 rose to 137 ms after the fault had ended, probably with the machine's other work |
+
+## After a region's loss
+
+With three regions 30, 60 and 80 ms apart, the loss of one made healthy nodes call themselves slow, and one region then led every range. A node probed any four peers and took their lower median.
+Once a region was gone, some nodes' probes were mostly of their own region, and some mostly of the other.
+
+A node now measures what a commit needs: the round trip in which it hears from a majority of one range's voters. Two surviving regions then have the same figure. `RegionsTest` failed for one region of three on each of two seeds before, and passes on four.
+
+That one figure, and the [measure of lost time](robbed-leaders.md), replaced five guesses.
+
+| Gone | Why it is needless |
+|---|---|
+| Leaving out peers that seem gone | A majority is reached without them. |
+| Exempting a node with 1.5 times the mean load | Twice the lateness of its own timers is taken off its waits. |
+| Not blaming the CPU once half the peers were slow | A node's own work is not lost time. |
+| Blaming the CPU if it explains a third of a wait | Lost time is measured by itself. |
+| A smaller margin for recovery | The probation already keeps a node from flapping. |
+
+The margin rose from 15 to 30 ms, since the hot leader is no longer exempt.
