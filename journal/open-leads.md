@@ -22,7 +22,6 @@ The bugs that are certain are in the [known issues](../docs/known-issues.md). Wh
 - Three conversions of amounts near 2^53 from 0.6.0 showed odd figures, which nobody traced.
 - By reading, `Retry-After` takes a hold's expiry to free even the room of its reported work, so it can be early. It is always 5 for a subject's hold.
 - In seed 105826 of `21438b6c`, the nodes' zone tables differed by seconds. After 60 idle hours, a limit with alerts opened an empty past period that began 1 s after the end of the one before. That one seems to have been dropped by then.
-- In one seed with disputed zone tables, a subject's read gave another start for the last period of a replaced limit than it had before. By reading, `SubjectCalls.lastPeriodOf` takes that period from the node's own calendar if the range has not stored it.
 - In seed 5210811 of `AgainstReferenceTest`, a replaced period with overage turned final sooner than in the reference, where a later raise would still repay it. ([story](reference.md#measured))
 - In seed 402 of `CallBackTest`, a split and an unsplit workspace left 120 units under different grants. ([story](exact-credit.md))
 - In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))

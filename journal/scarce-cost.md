@@ -39,7 +39,7 @@ Probes counted each stage of a claim, and a profiler sampled the threads.
 | A new claim leaves out the usage proof, which has just failed to decide it | 2% |
 | Loops in place of streams, and a hold's row is fetched with its verdict | Not measured by themselves |
 | A batch of verdicts passes over the requests that home has put off, so a node may park 16,384 in place of 3,072 | `ClaimsTest` parks 1,400 calls of one range through a split's drain and a census. A range keeps at most 1,536: with 4,096, one entry of refunds passed its bound on work |
-| Home reports a gap in a holder's claims | A batch that is lost in a handover is sent again after one exchange. It had waited 40 to 60 ms, and then went in two parts |
+| Home reports a gap in a holder's claims | Not timed. A batch that is lost in a handover is sent again once the next shows the gap. By reading, it had waited 40 to 60 ms, and then went in two parts |
 | One decision pays for a census, also if only the last census has shown it | See [below](#a-reserve-with-its-usage) |
 
 Side by side on quiet cores, a scarce call took 28.5 µs against 34.8, and an ample one 15.1. That build lacked the last loops and the change to a new claim's prefetch.
