@@ -43,6 +43,21 @@ The price is that a stopped range cannot change its members, so it cannot replac
 
 A stopped range with many workspaces stops them all. Cutting the guilty workspace out would take a split, which is an entry after the one that cannot be applied.
 
+### A neighbour that is sealed for it
+
+A seal ends only when the left range absorbs the right one or begins another generation, and a stopped range did neither. So its sealed neighbour waited too, and no backup could finish, since that neighbour seemed to have no leader.
+The simulation had long excused the wait. A seed found the backup.
+
+| Option | Verdict |
+|---|---|
+| The seal times out | [Two ranges could serve one position](merges.md#how-a-sealed-range-gets-out). |
+| The neighbour goes on if the stopped log has no merge | A mended leader is still in that generation. It could seal again under the same name, and a late answer about the first seal would end the second. |
+| **The stopped leader logs the call-off without applying it** | Chosen. An entry's kind alone says whether it begins a generation, so the committed log proves that the merge is off. It adds one entry, of a kind that 0.7.0 knows. |
+
+If the merge is in the log already, a mended release will apply it with the neighbour's image, so the neighbour must not change. That wait is a known issue.
+It also remains if the stopped followers have been left behind and take no more entries, or if the range is stopped at an earlier generation because its stored state cannot be read.
+In all these cases the stopped range's leader gives the backup a barrier for the sealed one, with a warning. `StoppedMergeTest` has the call-off, the backup and the wait for a logged merge.
+
 ## An exception in a leader
 
 The first plan was to catch the exception, release the call's key and answer. That can charge twice. The call may already be in the log, or parked where it will be proposed later, and a copy would find the key free and unrecorded.

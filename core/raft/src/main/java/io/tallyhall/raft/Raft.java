@@ -95,6 +95,12 @@ public interface Raft {
   long propose(int kind, byte[] command);
 
   /**
+   * For an entry that rests on the log alone, so its leader need not have applied the earlier ones.
+   * Does nothing unless this replica leads, and is not handing that over.
+   */
+  void proposeWithoutServing(int kind, byte[] command);
+
+  /**
    * As {@link #propose}, for an entry that rests on this node's time. If that is wrong, the entry
    * is never committed, provided that the host heeds {@link #mustConfirmTime} and {@link
    * #latestStampMillis}.

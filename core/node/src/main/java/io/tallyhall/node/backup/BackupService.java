@@ -119,7 +119,9 @@ public final class BackupService {
             new BackupReply.ReplicaInfo(
                 view.group(),
                 bounds,
-                view.serving() || host.stopOfLeader(view.group()) != null,
+                view.serving()
+                    || host.stopOfLeader(view.group()) != null
+                    || host.merges().waitsForAStoppedRange(view.group()),
                 log.lastTerm(),
                 log.lastIndex(),
                 view.damaged(),
@@ -154,8 +156,8 @@ public final class BackupService {
   private void barrier(Position position, Consumer<BackupReply> reply) {
     LeaderTerm leader = ranges.termAt(position);
     if (leader == null) {
-      ReplicaStop stop = stopOfLeaderAt(position);
-      reply.accept(stop == null ? notLeader() : lastGoodState(stop));
+      BackupReply last = lastStateAt(position);
+      reply.accept(last == null ? notLeader() : last);
     } else if (ranges.hasInheritedClaims(position)) {
       reply.accept(busy("the range waits for its workspace's home range"));
     } else if (leader.ledger().claims().anyPending()) {
@@ -190,6 +192,30 @@ public final class BackupService {
     log(leader, null, _ -> new BackupReply.Barrier(leader.range(), index, lacks), reply);
   }
 
+  /** Null unless the range there waits for a mended release, and this node speaks for it. */
+  private @Nullable BackupReply lastStateAt(Position position) {
+    ReplicaStop stop = stopOfLeaderAt(position);
+    if (stop != null) {
+      return lastGoodState(stop);
+    }
+    if (host.stops().isEmpty()) {
+      return null;
+    }
+    return host.views().stream()
+        .filter(view -> host.merges().waitsForAStoppedRange(view.group()))
+        .filter(view -> requireNonNull(view.bounds()).contains(position))
+        .findFirst()
+        .map(this::sealedState)
+        .orElse(null);
+  }
+
+  private BackupReply sealedState(ReplicaView view) {
+    String lacks =
+        "range %d waits to be merged into range %d, which has stopped. The backup has it as it was when it began to wait"
+            .formatted(view.group(), requireNonNull(view.seal()).into());
+    return new BackupReply.Barrier(view.group(), host.progress(view.group()).applied(), lacks);
+  }
+
   private @Nullable ReplicaStop stopOfLeaderAt(Position position) {
     for (ReplicaStop stop : host.stops()) {
       ExportSource source = host.stopOfLeader(stop.group()) == null ? null : sourceOf(stop.group());
@@ -217,7 +243,7 @@ public final class BackupService {
   }
 
   private BackupReply holdMerges(Position position) {
-    if (ranges.termAt(position) == null && stopOfLeaderAt(position) == null) {
+    if (ranges.termAt(position) == null && lastStateAt(position) == null) {
       return notLeader();
     }
     host.merges().putOff(HOLD_MERGES_MS);

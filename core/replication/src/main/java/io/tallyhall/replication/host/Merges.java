@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.Seal;
@@ -17,12 +18,13 @@ import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.GroupConfig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The steps of a merge that leaders take. Each returns false, with nothing done, if it does not
- * apply now. True means proposed: watch the views.
+ * The steps of a merge that leaders take. Each does nothing if it does not apply now. True means
+ * proposed: watch the views.
  */
 public final class Merges {
   /** Leaves room in an entry of 1 MiB for the rest of an {@link Absorption}. */
@@ -112,12 +114,19 @@ public final class Merges {
   /**
    * On the leader of the range that the seal names: makes sure that it absorbs nothing under it.
    */
-  public boolean callOff(Seal seal) {
+  public void callOff(Seal seal) {
     LocalReplica left = replicas.get(seal.into());
-    return left != null
-        && left.reshaping().mayBegin()
-        && sealFor(left).equals(seal)
-        && left.reshaping().proposeAlone(AppliedState.CALL_OFF, new byte[0]);
+    if (left == null || left.state() == null || !sealFor(left).equals(seal)) {
+      return;
+    }
+    if (left.reshaping().mayBegin()) {
+      left.reshaping().proposeAlone(AppliedState.CALL_OFF, new byte[0]);
+    } else if (left.isStopped()
+        && left.raft().leader() == host.self()
+        && host.replicaLog().hasRoom()
+        && endOfGeneration(left).isEmpty()) {
+      left.drive().proposeWithoutServing(AppliedState.CALL_OFF, new byte[0]);
+    }
   }
 
   /** Whether a replica here {@link GroupConfig#rulesOut rules out} that merge. */
@@ -126,8 +135,22 @@ public final class Merges {
     return replicas.any(
         each ->
             each.positions() != null
-                && stateOf(each).config().rulesOut(seal, first)
+                && (stateOf(each).config().rulesOut(seal, first) || logRulesOut(each, seal))
                 && each.raft().leader() != Raft.NOBODY);
+  }
+
+  /** Whether that group is sealed here for a stopped range that this node leads, and must wait. */
+  public boolean waitsForAStoppedRange(long group) {
+    LocalReplica right = replicas.get(group);
+    Seal seal = right == null ? null : right.seal();
+    if (right == null || seal == null) {
+      return false;
+    }
+    LocalReplica left = replicas.get(seal.into());
+    return left != null
+        && left.isStopped()
+        && left.raft().leader() == host.self()
+        && !isCalledOff(seal, stateOf(right).bounds().first());
   }
 
   /** Only once the merge {@link #isCalledOff}, here or on another node. */
@@ -154,6 +177,23 @@ public final class Merges {
         && members.voters().size() % 2 == 1
         && members.voters().stream()
             .allMatch(node -> node == host.self() || replica.raft().isCaughtUp(node));
+  }
+
+  /** A stopped range's generation ends only in its log. */
+  private static boolean logRulesOut(LocalReplica left, Seal seal) {
+    return left.isStopped()
+        && sealFor(left).equals(seal)
+        && endOfGeneration(left)
+            .filter(end -> end.kind() != AppliedState.ABSORB)
+            .filter(end -> end.index() <= left.raft().committed())
+            .isPresent();
+  }
+
+  /** The first entry that it has yet to apply and that begins another generation. */
+  private static Optional<Entry> endOfGeneration(LocalReplica replica) {
+    return replica.raft().entriesAfter(replica.raft().applied().index()).stream()
+        .filter(entry -> entry.kind() != AppliedState.COMMAND && entry.kind() != Entry.NO_OP)
+        .findFirst();
   }
 
   private static Seal sealFor(LocalReplica left) {

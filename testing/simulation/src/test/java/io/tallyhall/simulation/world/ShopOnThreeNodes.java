@@ -12,12 +12,16 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.node.admission.Admission;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.StateMachine;
+import io.tallyhall.simulation.backup.SimulatedAccess;
 import io.tallyhall.simulation.history.History;
+import io.tallyhall.simulation.history.LoggedPeriods;
 import io.tallyhall.simulation.load.SimulatedCaller;
+import io.tallyhall.simulation.watch.ReplicaWatch;
 import io.tallyhall.storage.StorageSettings;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -35,6 +39,7 @@ abstract class ShopOnThreeNodes {
   SimulatedCluster cluster;
   SimulatedCaller caller;
   StorageSettings storage = Tuning.DEFAULTS.storage();
+  PlacementSettings placement = Tuning.DEFAULTS.placement();
   BiFunction<Machine, StateMachine.Factory, StateMachine.Factory> around = (_, ranges) -> ranges;
   int room = Admission.MOST_ROOM;
   long patienceNanos = 10 * SECOND;
@@ -82,13 +87,28 @@ abstract class ShopOnThreeNodes {
                 new Tuning(
                     storage,
                     usual.replication(),
-                    usual.placement(),
+                    placement,
                     ranges -> around.apply(machine, ranges),
                     listener));
     cluster.machines().forEach(machine -> machine.leastRoom = machine.mostRoom = room);
     cluster.machines().forEach(Machine::start);
     assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
     caller = new SimulatedCaller(world, cluster, new History());
+  }
+
+  /** Before the start. Only a watched replica meets a planted bug. */
+  void watchReplicas() {
+    ReplicaWatch[] watch = {null};
+    around =
+        (machine, ranges) -> {
+          watch[0] = watch[0] == null ? new ReplicaWatch(world, new LoggedPeriods()) : watch[0];
+          return watch[0].watch(machine, ranges);
+        };
+  }
+
+  void runCommand(SimulatedAccess.Command<?> command) {
+    var access = new SimulatedAccess(world, cluster);
+    assertThat(access.run("the command", command)).as(access::failure).isPresent();
   }
 
   Machine homeLeader() {

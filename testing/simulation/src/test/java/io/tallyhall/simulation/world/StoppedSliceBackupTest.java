@@ -12,9 +12,6 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.simulation.backup.SimulatedAccess;
-import io.tallyhall.simulation.history.LoggedPeriods;
-import io.tallyhall.simulation.watch.ReplicaWatch;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -36,12 +33,7 @@ class StoppedSliceBackupTest extends ShopOnThreeNodes {
 
   @BeforeEach
   void backUpWhileTheSliceIsStopped() {
-    ReplicaWatch[] watch = {null};
-    around =
-        (machine, ranges) -> {
-          watch[0] = watch[0] == null ? new ReplicaWatch(world, new LoggedPeriods()) : watch[0];
-          return watch[0].watch(machine, ranges);
-        };
+    watchReplicas();
     startAmong(5, 8);
     moveTheSliceOffHomesLeader();
     ReplicaView slice = slice();
@@ -107,19 +99,14 @@ class StoppedSliceBackupTest extends ShopOnThreeNodes {
 
   private void backUp(boolean salvage) {
     var options = new Backup.Options(8_000_000, salvage, 0);
-    run(nodes -> Backup.take(nodes, folder, options, runIds, _ -> {}));
+    runCommand(nodes -> Backup.take(nodes, folder, options, runIds, _ -> {}));
   }
 
   private void restoreAndFindTheCharge() {
     around = (_, ranges) -> ranges;
     found(3, world.epochMillis());
-    run(nodes -> Restore.run(nodes, folder, _ -> {}));
+    runCommand(nodes -> Restore.run(nodes, folder, _ -> {}));
     expect(Request.Decide.lookup(SHOP, keys.getFirst()), Status.FOUND);
-  }
-
-  private void run(SimulatedAccess.Command<?> command) {
-    var access = new SimulatedAccess(world, cluster);
-    assertThat(access.run("the command", command)).as(access::failure).isPresent();
   }
 
   /** More than the slice holds, so it asks home. */
