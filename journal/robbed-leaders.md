@@ -56,7 +56,21 @@ Timers see only about two thirds of a loss that comes in pieces of 5 ms. So in t
 
 ## Measured
 
-These are single runs of `variants/robbed-leader.json` at a quarter of its load, with six nodes on ten cores of a shared machine. The usual p99 was 10 to 25 ms, and every audit was clean.
+The load of `hot-split.json`, split 32 ways from the start and with no history, ran on eight nodes of an otherwise empty 32-core AMD EPYC VM. The builds before and after ran in turn, three times, and each fault hit the busiest leader.
+The later build also has credits, crews and the shorter beat. The usual p99 was 10 to 20 ms, and every audit was clean.
+
+| The fault's seconds, p99 in ms | Before | After |
+|---|--:|--:|
+| Frozen for 1 s, hot workspace | 194; 196; 158 | 18; 41; **112** |
+| The same, neighbours | 14; 15; 272 | 38; 37; **112** |
+| Robbed of half for 4 s, hot workspace | 36 68 62 12; 40 46 26 12; 30 39 23 11 | 24 18 13 11; 63 18 18 15; **54 48** 15 17 |
+| Throttled to half for 4 s, its first two seconds | 58 36; 58 55; 64 30 | 19 10; 48 13; 37 12 |
+| CPU for a decision, µs | 120; 134; 131 | 126; 131; 132 |
+
+**The third run missed both goals**, which were 80 ms for a freeze and one slow second for a theft. Its VM waited longest for its cores, and its usual p99 was the highest. That would lengthen the allowed silence, but we did not trace it.
+Two of the earlier build's frozen leaders seem to have led few neighbours.
+
+The next figures are single runs of `variants/robbed-leader.json` at a quarter of its load, with six nodes on ten cores of a shared machine. The usual p99 was 10 to 25 ms, and every audit was clean.
 
 | The second's p99 in ms, hot workspace and neighbours | Only the nodes' rules | With routers that follow, and credits |
 |---|--:|--:|
@@ -80,6 +94,7 @@ With `small-rig/bad-day.json`, 0.7.0's nodes show the real servers' collapse. Th
 An earlier form of the file gave only 786 ms. When the compilers shared their node's one core, it was full before any theft, so they now run apart.
 
 The rig is near its capacity, and stepping aside alone did not save it. Before credits, and while losing half still made a node slow, a run had a worst second of 4,522 ms. The machine's host was stealing time around then too.
+The finished build has had no valid run of that file: in the one that we made, other programs had most of the nodes' cores.
 
 ## What now stands in the way
 
