@@ -88,7 +88,7 @@ record BackupManifest(
       boolean cutLog,
       @Nullable LaterImage later,
       @Nullable Image earlierHome) {
-    Part with(LaterImage again) {
+    Part with(@Nullable LaterImage again) {
       return new Part(
           bounds, source, timeMs, nextSinceMs, image, reached, cutLog, again, earlierHome);
     }

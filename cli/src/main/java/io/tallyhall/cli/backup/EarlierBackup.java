@@ -53,9 +53,7 @@ final class EarlierBackup {
     forgottenThroughMs = manifest.forgottenThroughMs();
     List<String> problems = new ArrayList<>();
     for (Part part : manifest.parts()) {
-      parts.put(part.bounds().first(), part);
-      Image image = part.image();
-      if (image != null) {
+      for (Image image : part.images().toList()) {
         try {
           folder.read(image.file());
         } catch (IOException e) {
@@ -64,6 +62,9 @@ final class EarlierBackup {
           problems.add(e.getMessage());
         }
       }
+      // Otherwise a salvage would name that file, and could never be restored.
+      boolean lacksLater = part.later() != null && damagedImages.contains(part.later().image().file());
+      parts.put(part.bounds().first(), lacksLater ? part.with(null) : part);
     }
     List<RecordsFile> files = manifest.records();
     Map<String, List<Slice>> found = new ConcurrentHashMap<>();

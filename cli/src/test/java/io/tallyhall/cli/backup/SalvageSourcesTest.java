@@ -13,6 +13,7 @@ import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +54,23 @@ class SalvageSourcesTest extends LoadedCluster {
     assertThat(manifest().records())
         .extracting(RecordsFile::file)
         .containsExactlyInAnyOrderElementsOf(files);
+  }
+
+  @Test
+  void aSalvageLeavesOutADamagedLaterImageOfAHome() throws IOException {
+    source.cutPower("n2");
+    source.pause(3_000);
+    runLoad(300);
+    backUp(source);
+    List<BackupManifest.LaterImage> later =
+        manifest().parts().stream().map(BackupManifest.Part::later).filter(Objects::nonNull).toList();
+    folder.rot(later.getFirst().image().file());
+    source.cutPower("n0");
+    source.cutPower("n1");
+    source.start("n2");
+
+    Backup.take(source, folder, SALVAGE, source.random, _ -> {});
+    assertRestores();
   }
 
   @Test
