@@ -9,7 +9,7 @@ from typing import Any
 # The chunks of text, and the output tokens in the last chunk, if there is one.
 REPLIES = {
     "whole": (3, 7), "long": (40, 40), "silent": (3, None),
-    "stalls": (3, None), "breaks": (3, None), "endless": (200, None),
+    "stalls": (3, None), "breaks": (3, None), "endless": (200, None), "counting": (200, None),
 }  # fmt: skip
 
 
@@ -57,9 +57,16 @@ class _Handler(BaseHTTPRequestHandler):
         def send(**fields: object) -> None:
             self._write(f"data: {json.dumps(head | fields)}\n\n")
 
-        for _ in range(chunks):
-            send(choices=[{"index": 0, "delta": {"content": "word"}, "finish_reason": None}])
-        if how in ("stalls", "endless"):
+        for count in range(1, chunks + 1):
+            so_far = {"prompt_tokens": 10, "completion_tokens": count, "total_tokens": 10 + count}
+            send(
+                choices=[{"index": 0, "delta": {"content": "word"}, "finish_reason": None}],
+                **{"usage": so_far} if how == "counting" else {},
+            )
+        if how == "counting":
+            self._write("data: [DONE]\n\n")
+            self._write("")
+        elif how in ("stalls", "endless"):
             self.rfile.read(1)
         elif how == "breaks":
             while caller not in self.server.may_break:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import subprocess
 import sys
 from pathlib import Path
@@ -58,6 +59,10 @@ class Remote:
         line = self._process.stdout.readline()
         assert line, self.log.read_text()
         return json.loads(line)
+
+    def limit_files(self, size: int) -> None:
+        """Longer writes then fail halfway, as on a full disk."""
+        resource.prlimit(self._process.pid, resource.RLIMIT_FSIZE, (size, size))
 
     def kill(self) -> None:
         if self._process.returncode is None:

@@ -33,6 +33,8 @@ class Case:
         # A scope that fails closed waits for its whole timeout.
         own("client", **self._settings, timeout_ms=500 if "unknown closed" in steps else 60_000)
         self._put("tokens", 100)
+        if "calls" in steps:
+            self._put("calls", 100, meter="calls")
         cluster.put(f"{self._id}-other", "tokens", 100, "lifetime", "tokens")
 
     def run(self, action: Callable[[], None]) -> None:
@@ -84,8 +86,11 @@ class Case:
             case ["end" | "fail" as how]:
                 assert own(how, scope=self._open.pop()) == "ok"
             case ["charge", amount, status, *rest]:
-                amounts = {"tokens": int(amount)}
-                assert own("charge", **call, amounts=amounts, **options_in(rest)) == status
+                amounts = {"calls" if "calls" in rest else "tokens": int(amount)}
+                subject = options_in(rest).get("subject")
+                assert own("charge", **call, amounts=amounts, subject=subject) == status
+            case ["fill"]:
+                own.limit_files(20)
             case ["suspend"]:
                 assert own("suspend", **call) == "ok"
             case ["suspended"]:
@@ -162,14 +167,15 @@ def outcomes(
 ) -> Iterator[dict[str, list[Case]]]:
     """All cases of all clients share the same two outages."""
     root, languages = tmp_path_factory.mktemp("spools"), [*COMMANDS]
-    own, doomed, heirs = (
+    own, doomed, cramped, heirs = (
         {it: Remote(it, cluster, root / f"{it} {role}.log") for it in languages}
-        for role in ("own", "doomed", "heir")
+        for role in ("own", "doomed", "cramped", "heir")
     )
 
     def cases_of(language: str) -> list[Case]:
         heir = heirs[languages[languages.index(language) - 1]]
-        remotes = [(doomed if "killed" in row[1] else own)[language] for row in ROWS]
+        roles = {"killed": doomed, "full": cramped}
+        remotes = [roles.get(row[1].split()[-1], own)[language] for row in ROWS]
         return [Case(row, cluster, it, heir, root) for row, it in zip(ROWS, remotes, strict=True)]
 
     def for_all(action: Callable[[Case], None]) -> None:
@@ -190,7 +196,7 @@ def outcomes(
             for_all(Case.check_bill)
         yield cases
     finally:
-        for remote in [*own.values(), *doomed.values(), *heirs.values()]:
+        for remote in [*own.values(), *doomed.values(), *cramped.values(), *heirs.values()]:
             remote.kill()
 
 

@@ -173,3 +173,11 @@ def test_in_an_outage_a_hold_grows_from_the_cap_until_that_is_spent() -> None:
     # Its own 9, what a step or two took of the cap, and the chunk that passed them.
     assert 9 + 9 < json.loads(kept[-1])["amounts"]["tokens"] <= 9 + 20 + 1
     client.close()
+
+
+def test_a_spool_that_would_never_be_awaited_is_refused() -> None:
+    async def enqueue(_: str) -> None:
+        pytest.fail("it was called")
+
+    with pytest.raises(ValueError, match="cannot be async"):
+        Unchecked(NINE, enqueue)

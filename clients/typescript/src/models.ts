@@ -72,6 +72,10 @@ export class ModelCall {
     if (usage) {
       const cached = usage.prompt_tokens_details?.cached_tokens ?? 0;
       this.used(usage.prompt_tokens, cached, usage.completion_tokens);
+      // Some servers give usage in every chunk. More will follow, so it needs room.
+      if (Array.isArray(choices) && choices.some((choice) => !choice?.finish_reason)) {
+        this.heard("");
+      }
     } else {
       this.heard(choices);
     }

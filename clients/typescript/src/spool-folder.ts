@@ -26,8 +26,13 @@ export class SpoolFolder {
   /** At once, since an exit hook cannot wait. */
   write(text: string): string {
     const name = `${this.#path}/${crypto.randomUUID()}`;
-    this.#fs.writeFileSync(`${name}.draft`, text);
-    this.#fs.renameSync(`${name}.draft`, `${name}.json`);
+    try {
+      this.#fs.writeFileSync(`${name}.draft`, text);
+      this.#fs.renameSync(`${name}.draft`, `${name}.json`);
+    } catch (error) {
+      this.delete(`${name}.draft`);
+      throw error;
+    }
     this.#taken.add(`${name}.json`);
     return `${name}.json`;
   }

@@ -8,6 +8,8 @@ import type { Details } from "./scope-log.js";
 const MAX_CUSTOMERS = 100_000;
 const MAX_SCOPES = 100_000;
 const MIN_CLOSED_MS = 60_000;
+/** Stands for a denial that named no meter, which any allowed call ends. */
+const ANY_METER = "";
 const ADMITTING = ["charge", "reserve", "check"];
 
 /** The shares of the cap that scopes have taken, by their keys. */
@@ -51,7 +53,8 @@ export class Allowance {
 
 /** The customers whom the cluster last turned away, since it never denies a record. */
 export class Denials {
-  readonly #closed = new Map<string, { until: number; meters: string[] }>();
+  /** Until when each is closed, by meter, so that one denial cannot replace another. */
+  readonly #closed = new Map<string, Map<string, number>>();
 
   heard(call: Call, heard: AnyAnswer): void {
     const answer = (heard.cause ?? heard) as AnyAnswer & Omit<Denied, "status">;
@@ -67,7 +70,11 @@ export class Denials {
       this.#close(customer, answer.retry_after_ms ?? Number.POSITIVE_INFINITY, meters);
     } else if (answer.status === "allowed" && !answer.replayed && this.#closed.size > 0) {
       for (const customer of levels()) {
-        if (this.#closed.get(customer)?.meters.every((meter) => meters.includes(meter))) {
+        const entry = this.#closed.get(customer);
+        for (const meter of [...meters, ANY_METER]) {
+          entry?.delete(meter);
+        }
+        if (entry?.size === 0) {
           this.#closed.delete(customer);
         }
       }
@@ -76,13 +83,17 @@ export class Denials {
 
   isClosed(workspace: string, party: Details): boolean {
     const entries = levelsOf(workspace, party).map((customer) => this.#closed.get(customer));
-    return entries.some((entry) => entry && performance.now() < entry.until);
+    return entries.some((entry) => entry && performance.now() < Math.max(...entry.values()));
   }
 
   #close(customer: string, forMs: number, meters: string[]): void {
     const until = performance.now() + Math.max(forMs, MIN_CLOSED_MS);
+    const entry = this.#closed.get(customer) ?? new Map<string, number>();
+    for (const meter of meters.length > 0 ? meters : [ANY_METER]) {
+      entry.set(meter, Math.max(until, entry.get(meter) ?? until));
+    }
     this.#closed.delete(customer);
-    this.#closed.set(customer, { until, meters });
+    this.#closed.set(customer, entry);
     if (this.#closed.size > MAX_CUSTOMERS) {
       this.#closed.delete(this.#closed.keys().next().value as string);
     }

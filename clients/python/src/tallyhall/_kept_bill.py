@@ -81,6 +81,6 @@ def settle(resender: Resender, text: str | bytes) -> Steps[Answer]:
         if not datetime.fromisoformat(bill.began_at).tzinfo:
             raise ValueError("began_at needs a time zone")
         BUILD.record(bill.workspace, bill.amounts, labels=bill.labels)
-    except (TypeError, ValueError) as problem:
+    except (TypeError, ValueError, RecursionError) as problem:
         return Answer("invalid", message=f"this is not a bill from a spool: {problem}")
     return (yield from bill.settle(resender))

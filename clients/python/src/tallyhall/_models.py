@@ -55,6 +55,9 @@ class ModelCall:
                 (details and details.cached_tokens) or 0,
                 usage.completion_tokens,
             )
+            # Some servers give usage in every chunk. More will follow, so it needs room.
+            if any(not choice.finish_reason for choice in reply.choices or ()):
+                self.heard("")
         else:
             self.heard(reply.choices)
 

@@ -61,9 +61,7 @@ class Spool:
             return
         try:
             if isinstance(self._place, Path):
-                draft = self._place / f"{uuid.uuid4()}.draft"
-                draft.write_text(bill.text())
-                file = draft.rename(draft.with_suffix(".json"))
+                file = _write(self._place, bill.text())
                 self.drop(bill.key)
                 self._newest[bill.key] = file
             else:
@@ -133,6 +131,16 @@ class Spool:
                 if index % 100 == 99:
                     yield 0.001
             yield _SCAN_SECONDS
+
+
+def _write(folder: Path, text: str) -> Path:
+    draft = folder / f"{uuid.uuid4()}.draft"
+    try:
+        draft.write_text(text)
+        return draft.rename(draft.with_suffix(".json"))
+    except OSError:
+        _delete(draft)
+        raise
 
 
 def _delete(file: Path | None) -> None:

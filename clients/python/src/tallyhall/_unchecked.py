@@ -1,5 +1,6 @@
 """Who may work unchecked while the cluster is away, and how much."""
 
+import inspect
 import math
 import os
 import threading
@@ -14,6 +15,8 @@ from tallyhall._call import Call
 
 _MAX_CUSTOMERS = _MAX_SCOPES = 100_000
 _MIN_CLOSED_SECONDS = 60.0
+# Stands for a denial that named no meter, which any allowed call ends.
+_ANY_METER = ""
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,8 @@ class Unchecked:
             isinstance(self.spool, str | os.PathLike) and self.spool
         ):
             raise ValueError(f"spool must be a folder or a function, not {self.spool!r}")
+        if inspect.iscoroutinefunction(self.spool):
+            raise ValueError("spool cannot be async, since the client calls it on its own thread")
 
 
 class Allowance:
@@ -71,7 +76,8 @@ class Denials:
     """The customers whom the cluster last turned away, since it never denies a record."""
 
     def __init__(self) -> None:
-        self._closed: OrderedDict[tuple[Any, ...], tuple[float, set[str]]] = OrderedDict()
+        # Until when each is closed, by meter, so that one denial cannot replace another.
+        self._closed: OrderedDict[tuple[Any, ...], dict[str, float]] = OrderedDict()
 
     def heard(self, call: Call, answer: Answer) -> None:
         workspace, amounts = call.workspace, call.body.get("amounts", {})
@@ -85,18 +91,26 @@ class Denials:
             self._close((workspace, subject, answer.member), wait, _meters(amounts))
         elif answer.allowed and not answer.replayed and self._closed:
             for customer in _levels(call.body):
-                if (closed := self._closed.get(customer)) and closed[1] <= _meters(amounts):
-                    self._closed.pop(customer, None)
+                self._open(customer, _meters(amounts) | {_ANY_METER})
 
     def is_closed(self, reserve: Call) -> bool:
-        entries = map(self._closed.get, _levels(reserve.body))
-        return any(entry and time.monotonic() < entry[0] for entry in entries)
+        entries = [self._closed.get(customer, {}) for customer in _levels(reserve.body)]
+        return any(time.monotonic() < until for entry in entries for until in entry.values())
 
     def _close(self, customer: tuple[Any, ...], seconds: float, meters: set[str]) -> None:
-        self._closed.pop(customer, None)
-        self._closed[customer] = (time.monotonic() + max(seconds, _MIN_CLOSED_SECONDS), meters)
+        until = time.monotonic() + max(seconds, _MIN_CLOSED_SECONDS)
+        earlier = self._closed.pop(customer, {})
+        later = {meter: max(until, earlier.get(meter, until)) for meter in meters or {_ANY_METER}}
+        self._closed[customer] = earlier | later
         if len(self._closed) > _MAX_CUSTOMERS:
             self._closed.popitem(last=False)
+
+    def _open(self, customer: tuple[Any, ...], meters: set[str]) -> None:
+        earlier = self._closed.get(customer, {})
+        if rest := {meter: until for meter, until in earlier.items() if meter not in meters}:
+            self._closed[customer] = rest
+        else:
+            self._closed.pop(customer, None)
 
 
 def _levels(body: Mapping[str, Any]) -> list[tuple[Any, ...]]:

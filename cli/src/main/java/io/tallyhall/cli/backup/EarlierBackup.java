@@ -63,7 +63,8 @@ final class EarlierBackup {
         }
       }
       // Otherwise a salvage would name that file, and could never be restored.
-      boolean lacksLater = part.later() != null && damagedImages.contains(part.later().image().file());
+      boolean lacksLater =
+          part.later() != null && damagedImages.contains(part.later().image().file());
       parts.put(part.bounds().first(), lacksLater ? part.with(null) : part);
     }
     List<RecordsFile> files = manifest.records();

@@ -63,7 +63,10 @@ class SalvageSourcesTest extends LoadedCluster {
     runLoad(300);
     backUp(source);
     List<BackupManifest.LaterImage> later =
-        manifest().parts().stream().map(BackupManifest.Part::later).filter(Objects::nonNull).toList();
+        manifest().parts().stream()
+            .map(BackupManifest.Part::later)
+            .filter(Objects::nonNull)
+            .toList();
     folder.rot(later.getFirst().image().file());
     source.cutPower("n0");
     source.cutPower("n1");

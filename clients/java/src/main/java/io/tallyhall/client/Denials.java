@@ -1,5 +1,7 @@
 package io.tallyhall.client;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
@@ -11,15 +13,20 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceView;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The customers whom the cluster last turned away, since it never denies a record. */
 final class Denials {
   private static final int MAX_CUSTOMERS = 100_000;
   private static final long MIN_CLOSED_MS = 60_000;
+
+  /** Stands for a denial that named no meter, which any allowed call ends. */
+  private static final String ANY_METER = "";
 
   private record Customer(String workspace, @Nullable String subject, @Nullable String member) {
     static Customer of(Decide call, Per level) {
@@ -28,9 +35,8 @@ final class Denials {
     }
   }
 
-  private record Closed(long untilMs, Amounts denied) {}
-
-  private final Map<Customer, Closed> closed = new LinkedHashMap<>();
+  /** Until when each is closed, by meter, so that one denial cannot replace another. */
+  private final Map<Customer, Map<String, Long>> closed = new LinkedHashMap<>();
 
   synchronized void heard(Request request, Answer answer) {
     if (answer instanceof WorkspaceView view && view.suspended()) {
@@ -47,8 +53,8 @@ final class Denials {
 
   synchronized boolean isClosed(Decide reserve) {
     return levelsOf(reserve).stream()
-        .map(closed::get)
-        .anyMatch(entry -> entry != null && ClientThread.nowMs() < entry.untilMs);
+        .flatMap(customer -> closed.getOrDefault(customer, Map.of()).values().stream())
+        .anyMatch(untilMs -> ClientThread.nowMs() < untilMs);
   }
 
   private void decided(Decide call, Answer answer) {
@@ -62,10 +68,10 @@ final class Denials {
       close(Customer.of(call, Per.WORKSPACE), null, call.amounts());
     } else if (answer instanceof Answer.Allowed yes && !yes.replayed() && !closed.isEmpty()) {
       for (Customer customer : levelsOf(call)) {
-        Closed entry = closed.get(customer);
-        if (entry != null
-            && entry.denied.map((meter, n) -> call.amounts().get(meter) > 0 ? 0 : n).isZero()) {
-          closed.remove(customer);
+        Map<String, Long> entry = closed.get(customer);
+        if (entry != null) {
+          entry.keySet().removeIf(it -> it.equals(ANY_METER) || call.amounts().get(it) > 0);
+          closed.remove(customer, Map.of());
         }
       }
     }
@@ -78,8 +84,12 @@ final class Denials {
   private void close(Customer customer, @Nullable Long forMs, Amounts denied) {
     long untilMs =
         forMs == null ? Long.MAX_VALUE : ClientThread.nowMs() + Math.max(forMs, MIN_CLOSED_MS);
-    closed.remove(customer);
-    closed.put(customer, new Closed(untilMs, denied));
+    Map<String, Long> entry = requireNonNullElseGet(closed.remove(customer), HashMap::new);
+    for (String meter :
+        denied.isZero() ? Set.of(ANY_METER) : denied.withoutZeros().toMap().keySet()) {
+      entry.merge(meter, untilMs, Math::max);
+    }
+    closed.put(customer, entry);
     if (closed.size() > MAX_CUSTOMERS) {
       closed.remove(closed.keySet().iterator().next());
     }

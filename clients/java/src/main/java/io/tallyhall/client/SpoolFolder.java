@@ -44,8 +44,14 @@ final class SpoolFolder {
 
   Path write(String text) throws IOException {
     String name = TallyhallClient.newKey();
-    Path draft = Files.writeString(path.resolve(name + ".draft"), text);
-    Path file = Files.move(draft, path.resolve(name + ".json"), StandardCopyOption.ATOMIC_MOVE);
+    Path draft = path.resolve(name + ".draft");
+    Path file = path.resolve(name + ".json");
+    try {
+      Files.move(Files.writeString(draft, text), file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      delete(draft);
+      throw e;
+    }
     taken.add(file);
     return file;
   }
