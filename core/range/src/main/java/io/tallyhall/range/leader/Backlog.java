@@ -16,6 +16,12 @@ public final class Backlog {
   /** More than a round trip of 3 s. */
   private static final long LONGEST_AT_GATE_NANOS = 8_000_000_000L;
 
+  /**
+   * A call that can wait makes way for one that cannot, but only by this much. In the order of
+   * deadlines, an overloaded range served those with no time left, and refused the patient.
+   */
+  private static final long MOST_HEAD_START_NANOS = 75_000_000;
+
   /** {@code question} is the first that the gate asked after the call came. */
   private record Waiting(
       RangeAttempt attempt, long sinceNanos, TimeGate.Question question, boolean metClosedGate) {}
@@ -47,8 +53,8 @@ public final class Backlog {
     if (request.settles() || deadline == latest || gateIsClosed) {
       calls.add(call, turn, request.settles(), nowNanos, expiry);
     } else {
-      // The earliest deadline goes first, so a call that can wait makes way for one that cannot.
-      calls.addResend(call, turn, nowNanos - (latest - deadline), expiry);
+      long headStart = Math.min(latest - deadline, MOST_HEAD_START_NANOS);
+      calls.addResend(call, turn, nowNanos - headStart, expiry);
     }
   }
 
