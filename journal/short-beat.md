@@ -2,6 +2,8 @@
 
 ## The beat
 
+**The beat stays as in 0.7.0.** `experiments/short-beat.patch` has the shorter one.
+
 `Beat` counted waits for a core as fullness, and took 40% of the cores for full. A paced caller also asked for an eighth of its pace. So servers of four cores turned every 1.1 to 2 ms while a third of their time was idle, and a call meets about three turns.
 
 A prototype had three nodes of two cores on one machine, each half busy, with a charge for each packet. Each beat ran three times, in turn.
@@ -14,7 +16,7 @@ A prototype had three nodes of two cores on one machine, each half busy, with a 
 | Peers and syncs wake the thread between beats | 6.4 to 7.4 | 116 to 129 |
 | Polling, with no sleep | 5.3 to 5.7 | 182 to 183 |
 
-The old rules now give at most 0.5 ms while there is idle time. That bound rises to 2 ms as the decision thread, the machine or the node's share of the cores fills. A light load has the beat that it had.
+In the patch, the old rules give at most 0.5 ms while there is idle time. That bound rises to 2 ms as the decision thread, the machine or the node's share of the cores fills. A light load has the beat that it had.
 
 On 24 servers, `brief-slice.json` changed its rule every 6 s within one run. Each figure is from one such stretch. The callers used [relays](relays.md) in all of these.
 
@@ -30,7 +32,9 @@ The hot leader made about 440 syncs a second, where it had made 280 to 330.
 
 **The first bound cost headroom.** It began to rise only when the node's threads occupied half of the cores, which a hot leader hardly reaches. In the stretches above, such a server was 10 to 20% of a core busier with the new beat.
 In two later runs on a slow day, a mean server's I/O threads waited for a core for 51 and 52%, against 40 to 42 in three runs without the change, and the fleet's median was 27 ms against 21 to 25. Their hosts also took more, and other changes came with it.
-The worst second matters more than the median, so the bound now rises from 30 to 45% of the cores. By the occupancies above, a usual server then has 0.5 to 0.9 ms on a good day, and a hot leader 1.3 to 2 ms, nearly as before. **That setting has not been timed on the rig.** It lies between the two that were.
+The worst second matters more than the median, so we let the bound rise from 30 to 45% of the cores, which leaves a hot leader nearly its old beat.
+
+A build with that, and with many other changes, then ran twice in turn with 0.7.0 on a slow day. Both made 272 to 274 syncs a second, so it can have gained little. A mean decision thread ran for 40 to 41% against 35, and for 38 to 39 in earlier builds with most of the other changes. We could not rule the beat out as a part of that, and took it back.
 
 A fixed beat of 0.35 ms, with no rounds, took about 2 ms more off the medians in one stretch of two, and nothing in the other. It woke the I/O threads about 7,000 times a second in place of 4,000, and was not kept: those hosts take more from a busier machine.
 
@@ -49,14 +53,16 @@ Thin connections were never the ones with a long pace: one that would gather und
 | A crew of three | 28.4; 26.7 | 26.5; 20.2 |
 | Spread over the fleet | 21.8; 20.1 | 19.6; 20.0 |
 
-The pace was not timed apart from the beat.
+The pace was not timed apart from the shorter beat, so its own gain is unknown.
 
 ### HTTP batches
 
-With every group sending HTTP batches, the rig ran once, on a build with these changes. No earlier build ran beside it. **It did not keep up.** The hot workspace's median was 70 ms and its worst second 12.5 s, and 72,656 calls of all groups were undecided. The audit was clean, and the bare tail was 39 ms.
+With every group sending HTTP batches, the rig ran once, on a build with these changes. **It did not keep up.** The hot workspace's median was 70 ms and its worst second 12.5 s, and 72,656 calls of all groups were undecided. The audit was clean, and the bare tail was 39 ms.
 
 A mean server's two I/O threads ran for 77% of a core and waited for 73%, where binary callers give about 42 and 43. A decision took 126 µs of CPU, and not 87. Each node parses JSON and forwards over about 46 connections of 260 calls a second, which a pace can hardly fill.
 The undecided calls began when one server lost two to three of its cores. It had given up most of its ranges, but an HTTP caller of `bench` changes its node only when a connection breaks. The calls were not traced to it.
+
+On other machines, 0.7.0 left 1,548,231 of the hot workspace's calls undecided, with a median of 8.3 s. So the collapse is old, and we cannot say which change lessened it.
 
 ## Routes
 

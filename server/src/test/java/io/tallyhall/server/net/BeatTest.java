@@ -81,26 +81,6 @@ class BeatTest {
   }
 
   @Test
-  void itPassesHalfAMillisecondOnlyAsIdleTimeRunsOut() {
-    beat.machineUsed(0.6);
-    decisionShare = 0.5;
-    ioShare = 0.65;
-    paceMicros = 16_000;
-    assertThat(gapAt(20)).isEqualTo(500_000);
-
-    beat.machineUsed(0.95);
-    assertThat(gapAt(20)).isBetween(1_990_000L, 2_000_000L);
-
-    beat.machineUsed(0.6);
-    decisionShare = 0.9;
-    assertThat(gapAt(20)).isBetween(1_400_000L, 1_430_000L);
-
-    decisionShare = 0.55;
-    ioShare = 0.95;
-    assertThat(gapAt(20)).as("its threads wait for cores").isBetween(990_000L, 1_010_000L);
-  }
-
-  @Test
   void manyPeersKeepABeatThoughCoresAreIdleButNotForAFewCalls() {
     beat.machineUsed(0.3);
     beat.setPeers(2);
@@ -118,7 +98,7 @@ class BeatTest {
     beat.machineUsed(0.7);
     decisionShare = 0.8;
     ioShare = 0.9;
-    assertThat(gapAt(20)).isBetween(1_570_000L, 1_600_000L);
+    assertThat(gapAt(20)).isEqualTo(2_000_000);
 
     singleCalls = true;
     for (int i = 0; i < 5; i++) {
