@@ -189,6 +189,30 @@ class AdminServiceTest {
     cluster.await("both are answered", 5_000, () -> !first.isEmpty() && !second.isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20, 30, 40, 60, 100})
+  void aHandoverToAReplicaThatIsJustLeavingEnds(int afterMillis) {
+    TestCluster cluster = TestCluster.ready(4);
+    AdminReply.RangeInfo range = cluster.ranges(null).getFirst();
+    String leader = requireNonNull(range.leader());
+    String leaving =
+        range.replicas().stream().filter(name -> !name.equals(leader)).findAny().orElseThrow();
+    String spare =
+        cluster.nodes.stream()
+            .map(node -> node.name)
+            .filter(name -> !range.replicas().contains(name))
+            .findAny()
+            .orElseThrow();
+    TestNode asked = cluster.node(leader);
+    cluster.ask(asked, new AdminRequest.Move(range.id(), leaving, spare, 0, false));
+    cluster.run(afterMillis);
+
+    List<AdminReply> handover =
+        cluster.ask(asked, new AdminRequest.Move(range.id(), leader, leaving, 0, true));
+
+    cluster.await("it is answered", 5_000, () -> !handover.isEmpty());
+  }
+
   @Test
   void aHandoverIsDoneOnItsDestinationWhileAnotherMoveHasTheLeaseThere() {
     TestCluster cluster = TestCluster.ready(3);
