@@ -1,5 +1,7 @@
 # First come, first served, and one rule for a timeout
 
+[Credits for callers](credits-for-callers.md) have since replaced the rooms and windows described here.
+
 ## The problem
 
 On separate machines a hiccup of 100 ms at the hot leader (135,000 calls a second from 200 callers, with a timeout of 100 ms) became a second whose p99 was
