@@ -18,6 +18,8 @@ final class Attempt {
     LAPSED
   }
 
+  private static final long SHORT_TIMEOUT_NANOS = 400_000_000;
+
   final Request request;
   final Position position;
 
@@ -79,6 +81,12 @@ final class Attempt {
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
     this.direct = direct;
+  }
+
+  /** A decision whose caller waits for only a few round trips of a busy node. */
+  boolean isImpatient() {
+    return awaitsResend
+        || (request instanceof Request.Decide && deadlineNanos - beganNanos < SHORT_TIMEOUT_NANOS);
   }
 
   boolean hasTimedOut(long nowNanos) {

@@ -29,6 +29,9 @@ final class Call {
   /** An extension's is replaced once, when it {@link #hasReadTime}. */
   Request request;
 
+  /** Its caller will send it again if it ends undecided. */
+  boolean awaitsResend;
+
   boolean hasReadTime;
   boolean resentInDoubt;
   int pauses;

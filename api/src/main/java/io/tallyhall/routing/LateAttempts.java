@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Unsent attempts that can no longer count on an answer in time, and whose callers will resend.
+ * Unsent attempts that can no longer count on an answer in time, and whose callers are impatient.
  * Those whose answers can be kept get the room that no other attempt wants, so a node neither idles
  * while callers pause, nor works for callers who may have left while others wait. The rest end at
  * their timeouts, since a sooner refusal would only lengthen their callers' backoff.

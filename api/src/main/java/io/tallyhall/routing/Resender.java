@@ -70,14 +70,31 @@ public final class Resender {
     forward(stamped, position, timeoutMs, (answer, resent) -> done.accept(answer));
   }
 
+  /**
+   * For a caller that sends the request again, with the same {@code first_sent_at}, whenever it ends
+   * undecided. Its attempts are those of {@link Router#attempt}, so a charge that is still queued at
+   * the timeout ends {@code unknown}, and may be decided before the resend comes.
+   */
+  public void sendRepeatable(
+      Request.Decide request, Position position, long timeoutMs, Consumer<Answer> done) {
+    begin(request, position, timeoutMs, (answer, resent) -> done.accept(answer), true);
+  }
+
   /** Someone else's request: this machine's clock has no say in its {@code first_sent_at}. */
   public void forward(Request request, Position position, long timeoutMs, Listener done) {
+    begin(request, position, timeoutMs, done, false);
+  }
+
+  private void begin(
+      Request request, Position position, long timeoutMs, Listener done, boolean awaitsResend) {
     if (counts.underWay >= maxCalls) {
       done.ended(tooManyCalls(maxCalls), false);
       return;
     }
     long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
-    dispatch(new Call(numbered(request), position, deadline, done, counts), timeoutMs);
+    Call call = new Call(numbered(request), position, deadline, done, counts);
+    call.awaitsResend = awaitsResend;
+    dispatch(call, timeoutMs);
   }
 
   /** An extension needs no number, since all its attempts here count from one time. */
@@ -151,8 +168,12 @@ public final class Resender {
   }
 
   private void route(Request request, Call call, long remainingMs, AttemptListener listener) {
-    router.attemptForCall(
-        request, call.position, Math.min(remainingMs, ATTEMPT_TIMEOUT_MS), listener);
+    long timeoutMs = Math.min(remainingMs, ATTEMPT_TIMEOUT_MS);
+    if (call.awaitsResend) {
+      router.attempt(request, call.position, timeoutMs, listener);
+    } else {
+      router.attemptForCall(request, call.position, timeoutMs, listener);
+    }
   }
 
   private void resend(Call call, Answer.Retry retry) {

@@ -42,6 +42,24 @@ class OwnTimeoutsTest {
   }
 
   @Test
+  void onlyARepeatableCallStaysQueuedAndItEndsUnknown() {
+    fillTheWindow();
+    Request.Decide dated = charge("k").firstSentAt(client.wallMillis());
+    client.resender.sendRepeatable(dated, dated.position(), 100, client.answers::add);
+    client.call("plain", 100);
+    client.pass(130);
+    assertThat(client.statuses()).containsExactlyInAnyOrder(Status.UNKNOWN, Status.BUSY);
+
+    client.answerNext(ALLOWED);
+    assertThat(client.answerNext(ALLOWED).request()).isEqualTo(dated);
+    client.answers.clear();
+    client.resender.sendRepeatable(dated, dated.position(), 100, client.answers::add);
+
+    assertThat(client.answers).containsExactly(REPLAY);
+    assertThat(client.sent).isEmpty();
+  }
+
+  @Test
   void callersThatStillWaitGoBeforeThoseThatMayHaveLeft() {
     fillTheWindow();
     attempt(charge("left"));

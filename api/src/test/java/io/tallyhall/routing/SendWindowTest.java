@@ -57,7 +57,7 @@ class SendWindowTest {
     client.attempt("new", 100);
     client.answerNext(ALLOWED);
     assertThat(keysSent()).containsExactly("old");
-    client.pass(80);
+    client.pass(125);
     assertThat(client.statuses()).containsExactly(Status.ALLOWED, Status.BUSY, Status.BUSY);
   }
 
@@ -98,6 +98,7 @@ class SendWindowTest {
 
     client.answerNext(ALLOWED);
 
+    client.pass(50);
     assertThat(keysSent()).containsExactly("new");
     assertThat(client.statuses()).containsExactlyInAnyOrder(Status.ALLOWED, Status.BUSY);
   }

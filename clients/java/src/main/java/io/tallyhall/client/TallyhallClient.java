@@ -428,7 +428,13 @@ public final class TallyhallClient implements AutoCloseable {
     return send(new ReadSubject(workspace, party, null));
   }
 
-  /** Any request at all, resent until it is answered or the timeout has passed. */
+  /**
+   * Any request at all, resent until it is answered or the timeout has passed.
+   *
+   * <p>If you resend decisions yourself, give each its {@code firstSentAt}, and keep that in every
+   * resend. It then keeps its place in a backlog. A charge that is still queued at the timeout ends
+   * {@code unknown} and stays queued for a second, and its answer is kept for the resend.
+   */
   public Answer send(Request request) {
     return await(() -> sendAsync(request));
   }
@@ -441,8 +447,7 @@ public final class TallyhallClient implements AutoCloseable {
     ClientThread.Call call =
         request instanceof Request.LimitChange
             ? resentWhile(request, position, () -> !result.isDone())
-            : (resender, done) ->
-                resender.send(request, position, timeoutMs, noting(request, done));
+            : (resender, done) -> sendOnLoop(resender, request, position, noting(request, done));
     var unused =
         submit(call)
             .thenAccept(
@@ -660,6 +665,16 @@ public final class TallyhallClient implements AutoCloseable {
   private CompletableFuture<Answer> read(Request read, long withinMs) {
     return submitIfRoom(
         (resender, done) -> resender.send(read, Math.min(timeoutMs, withinMs), done));
+  }
+
+  /** A caller that dates its own decisions is one that resends them. */
+  private void sendOnLoop(
+      Resender resender, Request request, Position position, Consumer<Answer> done) {
+    if (request instanceof Request.Decide dated && dated.firstSentAtMs() != 0) {
+      resender.sendRepeatable(dated, position, timeoutMs, done);
+    } else {
+      resender.send(request, position, timeoutMs, done);
+    }
   }
 
   private void decideOnLoop(

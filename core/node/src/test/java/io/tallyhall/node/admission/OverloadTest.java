@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.node.admission.FixedCapacityNode.Trouble;
 import io.tallyhall.node.admission.RetryingCallers.Retry;
+import io.tallyhall.node.admission.RetryingCallers.Way;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 200 callers and one node, in virtual time. Rates are in calls a millisecond. */
 class OverloadTest {
@@ -29,8 +31,10 @@ class OverloadTest {
   }
 
   /** A reserve's late answer is of no use, so it must be sent only while it can be in time. */
-  @Test
-  void slowCommitsAndASmallShortageCostLittleMoreThanTheirBacklog() {
+  @ParameterizedTest
+  @EnumSource(names = {"SINGLE_ATTEMPT", "JAVA_SEND"})
+  void slowCommitsAndASmallShortageCostLittleMoreThanTheirBacklog(Way way) {
+    callers.way = way;
     callers.reserves = true;
     run(1_000, 135);
     node.decisionsPerMs = 120;
@@ -43,6 +47,17 @@ class OverloadTest {
     assertThat(callers.worstSecondMs(0.99)).isLessThan(700);
     assertThat(callers.refusals).isLessThan(1_000);
     assertThat(node.callsRead).as("each about once").isLessThan(3_500 * 136);
+  }
+
+  /** Each call's last attempts would be sent with too little time, and crowd out the rest. */
+  @Test
+  void javaClientsWithShortTimeoutsRecoverFromAFreeze() {
+    callers.way = Way.JAVA_CHARGE;
+    run(1_000, 135);
+    runWith(Trouble.FROZEN, 200, 135);
+    runOut(1_500, 135);
+
+    assertThat(callers.worstSecondMs(0.99)).isLessThan(1_000);
   }
 
   @Test
@@ -85,9 +100,24 @@ class OverloadTest {
   }
 
   /** If they were served in their order, no charge would wait much longer than the outage. */
-  @Test
-  void afterAnOutageOfFiveSecondsANodeWithAFifthToSpareMeetsADeadlineOfFifteen() {
+  @ParameterizedTest
+  @EnumSource(names = {"SINGLE_ATTEMPT", "JAVA_SEND"})
+  void afterAnOutageOfFiveSecondsANodeWithAFifthToSpareMeetsADeadlineOfFifteen(Way way) {
+    meetsTheDeadlineAfterAnOutage(way);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"JAVA_CHARGE", "HTTP"})
+  @ExpectedToFail(
+      value = "no late answer is kept for these, and new calls overtake those that pause",
+      withExceptions = AssertionError.class)
+  void andSoItDoesIfProgramsGiveUpInOtherWays(Way way) {
+    meetsTheDeadlineAfterAnOutage(way);
+  }
+
+  private void meetsTheDeadlineAfterAnOutage(Way way) {
     callers = callers(250, Retry.BACKOFF);
+    callers.way = way;
     node.decisionsPerMs = 1.25;
     run(2_000, 1);
     runWith(Trouble.MOVING, 5_000, 1);

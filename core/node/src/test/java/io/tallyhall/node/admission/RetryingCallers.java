@@ -11,6 +11,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.routing.AttemptListener;
+import io.tallyhall.routing.Resender;
 import io.tallyhall.routing.Router;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +27,19 @@ final class RetryingCallers {
     ON_THE_BEAT
   }
 
+  /** How a program makes each of its tries. */
+  enum Way {
+    /** As in {@code bench}. */
+    SINGLE_ATTEMPT,
+    /** The Java client's {@code send}, with the program's timeout and its {@code firstSentAt}. */
+    JAVA_SEND,
+    /** A node forwards it for two seconds, however soon the program hangs up. */
+    HTTP,
+    /** The Java client's {@code charge} with the program's timeout, which dates each try anew. */
+    JAVA_CHARGE
+  }
+
+  private static final long FORWARDED_MS = 2_000;
   private static final long BEAT_NANOS = 500 * MS;
   private static final long WORKSPACE = Position.home("w").workspace();
   private static final Amounts AMOUNTS = Amounts.of("tokens", 1);
@@ -33,6 +47,7 @@ final class RetryingCallers {
   /** Whether two in five of the other calls than commits open a hold. */
   boolean reserves;
 
+  Way way = Way.SINGLE_ATTEMPT;
   long refusals;
 
   private final VirtualTime time;
@@ -40,6 +55,7 @@ final class RetryingCallers {
   private final Retry retry;
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Router> routers = new ArrayList<>();
+  private final List<Resender> resenders = new ArrayList<>();
   private final List<List<Integer>> waitsMsBySecond = new ArrayList<>();
   private int undecided;
   private int mostUndecided;
@@ -56,6 +72,7 @@ final class RetryingCallers {
       var router = new Router(node.connect(() -> routers.get(index)), time, random, nodes, 1 << 20);
       router.learn(new Route(1, Bounds.ALL, 1, 1, ADDRESS, nodes));
       routers.add(router);
+      resenders.add(new Resender(router, time, random, 1 << 20));
     }
   }
 
@@ -96,10 +113,10 @@ final class RetryingCallers {
   }
 
   private final class Call {
-    private final Router router = routers.get(random.nextInt(routers.size()));
+    private final int caller = random.nextInt(routers.size());
     private final Position position = new Position(WORKSPACE, random.nextLong(), random.nextLong());
     private final long startNanos = time.nanos();
-    private final Request request;
+    private final Request.Decide request;
     private int failures;
 
     Call(Op op) {
@@ -111,7 +128,13 @@ final class RetryingCallers {
     void send() {
       var attempt = new Attempt();
       time.after(timeoutMs * MS, () -> attempt.fail(0));
-      router.attempt(request, position, timeoutMs, attempt);
+      Resender resender = resenders.get(caller);
+      switch (way) {
+        case SINGLE_ATTEMPT -> routers.get(caller).attempt(request, position, timeoutMs, attempt);
+        case JAVA_SEND -> resender.sendRepeatable(request, position, timeoutMs, attempt::answered);
+        case HTTP -> resender.forward(request, position, FORWARDED_MS, (answer, _) -> attempt.answered(answer));
+        case JAVA_CHARGE -> resender.send(request.firstSentAt(0), position, timeoutMs, attempt::answered);
+      }
     }
 
     private long pauseNanos(long hintMs) {
