@@ -28,8 +28,16 @@ The windows closed the loop. A crowded node gave its callers 50 ms of its rate, 
 - **Age counts for a minute,** where it counted for five seconds.
 - **A router stops waiting for a replaced leader.** What that owes ends `unknown` as soon as another node names the successor.
 
-The kept charges serve callers of `Router.attempt`, who have timeouts of their own. Today that is only `bench`. The Java client's calls and a node's forwarded ones wait in the same queue until their deadline, and hear late answers, so they never lacked this.
-They must not outlive their deadline either: the Java client follows `unknown` with a finish-only resend, which would void a key that `busy` leaves usable. They gain from the credits, the order and the successor.
+Not every caller gets all of this.
+
+| A program that times out and tries again | Credits and the successor | The measured round trip | Keeps its place | Stays queued, and its answer is kept |
+|---|---|---|---|---|
+| `bench`, by `Router.attempt` | Yes | Yes | Yes | Yes |
+| The Java client's `send`, with its own `firstSentAt` | Yes | Yes | Yes | Yes |
+| The Java client's `charge` and `reserve` | Yes | With a timeout under 400 ms | Within one call | No |
+| HTTP, so Python and TypeScript | Yes | No | With `first_sent_at` | It stays queued for the node's 2 s, and a resend joins it. No answer is kept |
+
+`charge` must not outlive its timeout, since the client follows `unknown` with a finish-only resend, which would void a key that `busy` leaves usable. With the clients' usual timeout of 10 s, a call simply waits, and hears a late answer.
 
 **We did not reach one exact rule.** The rooms' sizes by timeout, the remembered timeouts and the signs of overrun are gone, but `Credit` has as many constants as they had. `Patience`, the log's time limit and `RetrySchedule` remain, for stalled ranges, reads and callers that ignore windows.
 
@@ -67,6 +75,18 @@ What each part gives, in the row with commits of 40 ms at 120, on builds near th
 
 Refusing a reserve at once, in place of letting it time out, cut the first row to 189 ms and changed the others by a tenth at most. It made 20,000 to 220,000 refusals in each case, so we kept the wait.
 
+The table above is for single attempts. These are the other ways, with the same timeout of 100 ms:
+
+| Worst second's p99, ms | Frozen for 200 ms: before | After | Commits of 40 ms at 120: before | After |
+|---|--:|--:|--:|--:|
+| Java's `send` | Not run | 373 | Not run | 565 |
+| Java's `charge` | 709 | 579 | Collapse | 2,549 |
+| HTTP, hanging up | Collapse | 409 | Collapse | 1,853 |
+| Java's `charge` with the former rule in the client, as in 0.7.0's | 709 | 2,244 to a collapse | Collapse | Collapse |
+
+**The last row is a regression.** Such a client sends each call's last attempts with 20 ms or less, and the node now decides them too late, where it refused them.
+Refusing short timeouts at the edge again did not help, and nor did cutting the credit when calls are dropped. A 0.7.0 Java client with a timeout near 100 ms should be upgraded soon after the nodes.
+
 ## On real servers
 
 One run each of `brief-slice.json` on 24 servers, within half an hour. Other changes differ between the builds too, and no two runs had the same thefts.
@@ -79,7 +99,27 @@ One run each of `brief-slice.json` on 24 servers, within half an hour. Other cha
 | Shares measured over more calls, with a surge of 1.6 times and three robbed generators | 1,286, and 549 at the steady generators | 11 |
 | That, with crews and leaders that step aside | 492; 1,319 | 0.7; 7 |
 
-MEASURED
+A later pair on other machines went the other way: 0.7.0 had 1,028 ms, and 175 at the steady generators, where that day's main had 6,193 and 2,195. In the second a generator lagged five times as much,
+and a server that had just taken slices answered in 180 to 220 ms for two seconds. We did not separate this change from the others in it. Windows are smaller than they were on a calm node, so a robbed caller may be held back by its own; that was not traced.
+
+## On one machine
+
+`retry-storm.json`, cut to 23 s, ran in turn with 0.7.0 on an empty machine of 32 cores. Every audit was clean.
+
+| | 0.7.0 | With credits |
+|---|--:|--:|
+| The file's callers: drained after the stall, s | 3.1; 2.7; 3.2 | 2.7; 2.6; 2.7 |
+| ...the worst second's p99, s | 3.8; 4.0; 4.4 | 4.3; 4.0; 4.7 |
+| ...thousands of `busy` | 1,451; 374; 523 | 61; 62; 72 |
+| ...thousands of timeouts | 173; 124; 195 | 510; 340; 414 |
+| The Java client's resends: drained after, s | 2.0; 1.7; 2.2 | No figure; 1.8; 2.1 |
+| ...the neighbours' worst second, ms | 55; 57; 104 | 157; 22; 30 |
+
+**Both goals, of 2 s and 1.5 s, were missed.** Many refusals have become timeouts. The new leader takes half a second or more to reach its rate, and the file's reserves can be decided only in two fifths of each beat.
+In the run with no figure, the p99 was seconds before the stall began, while the machine's host kept it waiting for its cores. We could not tell whether the credit made that worse.
+
+`restart-all.json` at 0.6 of its size and `twice-the-peak.json` ran once each on ten cores of a very crowded machine, with generators that lagged by 0.5 to 2.8 s, so they settle nothing.
+After the restart the backlog went at up to 114,000 a second against 73,000, but the nodes came back 2 s later, and 44,000 calls were undecided against 27,000. The flood's goodput was 66% of its peak, against a goal of 90%.
 
 ## Wrong guesses, and what lost
 
@@ -89,6 +129,7 @@ MEASURED
 - **That the router could resend to a successor by itself.** The call's only answer was then a replay, and no attempt was known to be in doubt. `bench`'s audit found that, and the simulation's did not, since it sees the attempts at the nodes.
 - **A limit in the client that aims at a round trip** (`experiments/overload/round-trip-limit.patch`). When the delay does not come from the load, it shrinks for nothing: commits of 40 ms cost 2,487 ms in place of 78.
 - **Holding back reserves while answers are late** (`hold-back-wasted.patch`). Charges then kept the answers late, and the reserves starved: 1,039 ms in place of 523.
+- **That the shipped client needed none of this.** A model that checked the change ran it with short timeouts, and it collapsed where it had recovered. It also found that the earliest deadline could starve patient calls.
 - **A head start for reserves in the client's order.** No gain.
 
 ## What stands in the way
@@ -96,4 +137,4 @@ MEASURED
 While a round trip takes longer than the timeout, a caller that drops late answers hears no reserve at all, however the calls are ordered. That set the tail in each real run above: the median was 100 to 600 ms while the p99 was seconds.
 The caller's own pause, of up to a second, comes on top. Giving the resend the late answer would end this, but that can call an ended hold open, so it was not built.
 
-A router with this change must not make single attempts at older nodes under overload. They size their windows by the 500 ms that it names, and in the model that collapsed. The Java client names its true timeouts, and is not affected.
+A router with this change must not make single attempts at older nodes under overload. They size their windows by the 500 ms that it names, and in the model that collapsed. The same holds for the Java client's `send` with a `firstSentAt` and a short timeout.

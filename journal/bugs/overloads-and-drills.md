@@ -22,7 +22,7 @@ Three overloads were seen only in large benchmarks. Each now has a small test th
 
 | Test | What it shows | Why it stays |
 |---|---|---|
-| `OverloadTest.afterAnOutageOfFiveSecondsANodeWithAFifthToSpareMeetsADeadlineOfFifteen` | After an outage of 5 s, the worst second's median wait was 12 s and its p99 was 25 s. | Callers pause between attempts, and a node can order only the calls that it has. To keep room for absent ones it would have to refuse new calls while it is idle. That was not tried. It has since been [fixed](../credits-for-callers.md) in another way, and the test passes. |
+| `OverloadTest.afterAnOutageOfFiveSecondsANodeWithAFifthToSpareMeetsADeadlineOfFifteen` | After an outage of 5 s, the worst second's median wait was 12 s and its p99 was 25 s. | Callers pause between attempts, and a node can order only the calls that it has. To keep room for absent ones it would have to refuse new calls while it is idle. That was not tried. It has since been [fixed](../credits-for-callers.md) for single attempts and the Java client's `send`. Two further tests show that it stays for `charge` and over HTTP. |
 | `BusySubjectsTest.andIfTheyDoNot` | Nodes with room for 8 calls carried 2,000 a second with keys that name their subjects. With other keys, 516 of 2,000 were undecided. | Such a key is bound in one range and decided in another, or a resend under another subject would be charged twice. |
 | `FairReadsTest.soIsOneBesideResendsThatDoNotSayHowOldTheyAre` | A read that comes after the flood is refused with it. | Until the disk has been read, a new key that passes a filter looks like an old one. A true `first_sent_at` tells them apart. |
 

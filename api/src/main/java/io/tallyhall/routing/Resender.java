@@ -71,9 +71,9 @@ public final class Resender {
   }
 
   /**
-   * For a caller that sends the request again, with the same {@code first_sent_at}, whenever it ends
-   * undecided. Its attempts are those of {@link Router#attempt}, so a charge that is still queued at
-   * the timeout ends {@code unknown}, and may be decided before the resend comes.
+   * For a caller that sends the request again, with the same {@code first_sent_at}, whenever it
+   * ends undecided. Its attempts are those of {@link Router#attempt}, so a charge that is still
+   * queued at the timeout ends {@code unknown}, and may be decided before the resend comes.
    */
   public void sendRepeatable(
       Request.Decide request, Position position, long timeoutMs, Consumer<Answer> done) {

@@ -106,13 +106,20 @@ class OverloadTest {
     meetsTheDeadlineAfterAnOutage(way);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"JAVA_CHARGE", "HTTP"})
+  @Test
   @ExpectedToFail(
-      value = "no late answer is kept for these, and new calls overtake those that pause",
+      value = "each try is dated anew, so new calls overtake those that pause",
       withExceptions = AssertionError.class)
-  void andSoItDoesIfProgramsGiveUpInOtherWays(Way way) {
-    meetsTheDeadlineAfterAnOutage(way);
+  void andSoItDoesIfProgramsRepeatTheJavaClientsCharge() {
+    meetsTheDeadlineAfterAnOutage(Way.JAVA_CHARGE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node keeps no answer for a caller that has hung up",
+      withExceptions = AssertionError.class)
+  void andSoItDoesIfProgramsHangUpOverHttp() {
+    meetsTheDeadlineAfterAnOutage(Way.HTTP);
   }
 
   private void meetsTheDeadlineAfterAnOutage(Way way) {

@@ -132,8 +132,11 @@ final class RetryingCallers {
       switch (way) {
         case SINGLE_ATTEMPT -> routers.get(caller).attempt(request, position, timeoutMs, attempt);
         case JAVA_SEND -> resender.sendRepeatable(request, position, timeoutMs, attempt::answered);
-        case HTTP -> resender.forward(request, position, FORWARDED_MS, (answer, _) -> attempt.answered(answer));
-        case JAVA_CHARGE -> resender.send(request.firstSentAt(0), position, timeoutMs, attempt::answered);
+        case HTTP ->
+            resender.forward(
+                request, position, FORWARDED_MS, (answer, _) -> attempt.answered(answer));
+        case JAVA_CHARGE ->
+            resender.send(request.firstSentAt(0), position, timeoutMs, attempt::answered);
       }
     }
 
