@@ -302,9 +302,7 @@ final class SliceDealer {
       return Optional.empty();
     }
     ReplicaView slice = next.get();
-    // A spread that nobody needs must not make a taker fuller than this node will be once
-    // regrouped.
-    double fullest = urge.needed() ? Double.MAX_VALUE : own.price() * own.leading();
+    double fullest = urge.needed() ? Double.MAX_VALUE : fullestByChoice(own);
     Offer offer = offers.of(slice, true, true, Offer.Reason.BALANCE, own).upTo(fullest);
     Map<Long, Double> widths = new HashMap<>();
     ToDoubleFunction<MemberLoad> after =
@@ -327,7 +325,9 @@ final class SliceDealer {
                     .thenComparing(node -> fitness.isPoor(node.load()))
                     .thenComparingDouble(
                         node -> (fits.test(node) ? -1 : 1) * after.applyAsDouble(node))
-                    .thenComparing(node -> !parts.followsATaker(node.member().id(), crew.home()))
+                    .thenComparing(
+                        node ->
+                            urge.needed() && !parts.followsATaker(node.member().id(), crew.home()))
                     .thenComparingDouble(node -> offer.after(node.load())));
     return best.map(
         taker ->
@@ -348,6 +348,12 @@ final class SliceDealer {
                   },
                   then);
             });
+  }
+
+  /** A spread that nothing needs fills no taker beyond its share, nor beyond this node's work. */
+  private double fullestByChoice(Load own) {
+    double share = (1 + Tolerance.SHARE) * site.peerLoads().mean(own).cost();
+    return Math.min(share, own.price() * own.leading());
   }
 
   /** Lanes of one number lie on different servers, and an operator counts servers. */
