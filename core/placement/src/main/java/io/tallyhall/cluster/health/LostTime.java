@@ -29,6 +29,7 @@ public final class LostTime {
   private static final double SUSPECT_SHARE = 0.1;
 
   private static final long SLICE_NANOS = 20 * MILLI;
+  private static final long CALM_SLICE_NANOS = 40 * MILLI;
 
   private final Clock clock;
   private final Timers timers;
@@ -94,8 +95,7 @@ public final class LostTime {
     pacedAtMillis += elapsedMillis;
     pacedAtInputs += inputs;
     boolean isBusy = inputs * SHORTEST_GAP_MILLIS >= INPUTS_PER_LOOK * elapsedMillis;
-    gapMillis =
-        isBusy || history.share() > SUSPECT_SHARE ? SHORTEST_GAP_MILLIS : LONGEST_GAP_MILLIS;
+    gapMillis = isBusy || isSuspect() ? SHORTEST_GAP_MILLIS : LONGEST_GAP_MILLIS;
     if (wanted && !running) {
       running = true;
       CoreTimes times = resources.coreTimes();
@@ -127,22 +127,12 @@ public final class LostTime {
   private void look(long dueNanos) {
     long now = clock.nanos();
     long lateNanos = now - dueNanos;
-    long threadRan = resources.coreTimes().ofThread() - threadNanos;
-    long threadWanted = resources.coreTimes().ofThreadWithWaits() - wantedNanos;
-    long processRan = resources.coreTimes().ofProcess() - processNanos;
-    if (lateNanos > USUAL_LATENESS_NANOS) {
-      // The stall began at some time before the timer was due.
-      long stall = lateNanos + SHORTEST_GAP_MILLIS * MILLI / 2;
-      long absent = Math.clamp(now - lookedNanos - threadRan, 0, stall);
-      long waited = Math.max(0, threadWanted - threadRan);
-      // While its other threads run, a wait for a core comes from the node's own load.
-      stalledNanos += Math.max(0, absent - Math.clamp(processRan - threadRan, 0, waited));
+    boolean endsSlice = now - slicedNanos >= (isSuspect() ? SLICE_NANOS : CALM_SLICE_NANOS);
+    if (lateNanos > USUAL_LATENESS_NANOS || endsSlice || isSuspect()) {
+      readClocks(now - lookedNanos, lateNanos);
     }
     latestNanos = Math.max(latestNanos, lateNanos);
     lookedNanos = now;
-    threadNanos += threadRan;
-    wantedNanos += threadWanted;
-    processNanos += processRan;
     running = wanted;
     if (!running) {
       history = new LossHistory();
@@ -150,10 +140,35 @@ public final class LostTime {
       return;
     }
     lookLater();
-    if (now - slicedNanos >= SLICE_NANOS) {
+    if (endsSlice) {
       endSlice(now - slicedNanos);
       listener.run();
     }
+  }
+
+  private boolean isSuspect() {
+    return history.share() > SUSPECT_SHARE;
+  }
+
+  /**
+   * A reading costs tens of microseconds, so a calm node skips most. Work from before the last look
+   * then excuses a part of the stall, which can only make the loss seem smaller.
+   */
+  private void readClocks(long sinceLookNanos, long lateNanos) {
+    long threadRan = resources.coreTimes().ofThread() - threadNanos;
+    long threadWanted = resources.coreTimes().ofThreadWithWaits() - wantedNanos;
+    long processRan = resources.coreTimes().ofProcess() - processNanos;
+    if (lateNanos > USUAL_LATENESS_NANOS) {
+      // The stall began at some time before the timer was due.
+      long stall = lateNanos + SHORTEST_GAP_MILLIS * MILLI / 2;
+      long absent = Math.clamp(sinceLookNanos - threadRan, 0, stall);
+      long waited = Math.max(0, threadWanted - threadRan);
+      // While its other threads run, a wait for a core comes from the node's own load.
+      stalledNanos += Math.max(0, absent - Math.clamp(processRan - threadRan, 0, waited));
+    }
+    threadNanos += threadRan;
+    wantedNanos += threadWanted;
+    processNanos += processRan;
   }
 
   private void endSlice(long nanos) {
