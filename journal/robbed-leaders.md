@@ -84,7 +84,12 @@ On 24 real servers, with the workspace spread thinly from the start, the worst s
 Four did in the first seconds of their load, while their code was cold, and one as the load ended. In four later runs, servers logged a step aside 4 to 17 times, and in the one that we read the hot leader never did.
 **All of those were good days.** No run had a server that lost a whole core for long, so the rule has not met a bad day on real servers.
 
-A busy node reads three clocks every 4 ms and `/proc/stat` every 20 ms. We did not measure that cost apart from the noise between runs.
+## What it costs
+
+At first a busy node read three CPU clocks every 4 ms, and `/proc/stat` every 20 ms. We guessed that this was nearly free. But on real servers the decision thread then ran for 36 to 41% of its time, where builds without it mostly had 35. Those builds differed in other ways too.
+With cold caches on a crowded VM, the three clocks took 76 µs together and the file 95 µs, which makes 2.4% of a core. Before the code was compiled it was about four times that.
+
+A calm node now reads the clocks only after a late timer and every 40 ms, and the file every 40 ms. By those prices that is 0.4% of a core, and 0.4% more for 50 late timers a second. The figures above are from before that change.
 
 ## The small rig
 
