@@ -46,7 +46,7 @@ These are runs of `brief-slice.json` on 24 servers of four cores, on one set of 
 In the last two runs a server and two or three generators lost over a core each, and the unsplit leader already had seconds of 400 to 620 ms. We cannot say whether the later changes or the machines made them worse.
 **The goal of three bare tails is missed in every run.**
 
-**Wrong guess: that a crew would have room.** Each member hears from all 200 callers, so a third costs its I/O thread about what the whole did. In both runs one member stayed overloaded, and shed slices to a fourth server.
+**Wrong guess: that a crew would have room.** Each member hears from all 200 callers, so a third costs its I/O thread about what the whole did. In both runs one member shed its slices to a fourth server, which the rule for lasting overload does.
 A crew's usual p99 was 1.2 and 1.6 times the fleet's, and the thin spread's 1.1 to 1.5 times. The crew saved no CPU that showed. A claim also takes about three times a call's work, so a crew that is enough on an ample budget is not on a scarce one.
 
 So **an operator's split spreads thinly**, over the emptier servers that are not clearly worse, and `servers` asks for any other number. A workspace that the service splits by itself gets a crew, and doubles it as its load needs.
@@ -59,22 +59,40 @@ That case has not run on real servers at the brief's load. Claims that last for 
 The unsplit range's p99 was about 40 ms on a leader with a price of 0.6 to 0.8. At 1.1 it had seconds of 500 to 1,600 ms, and at 1.6 and more it collapsed for 20 s.
 In one run all three replicas had prices of 1.6 to 2.2. The first rule for replacing a member waited 10 s, and compared it with the median machine, so it fired only after 30 s. The collapse ended when the new member took the lead.
 
-A member is now compared with the best node that its leader's zone rules allow, for 3 s and the time of the copy. In the six runs with that rule, two members were replaced before the split each time, and no unsplit leader collapsed. Credits came with the same builds, so that gain is shared.
+A member is now compared with the best node that could take its place, for 3 s and the time of the copy. In the first five runs with that rule, two members were replaced before the split each time, and no unsplit leader collapsed. Credits came with the same builds, so that gain is shared.
+On a later and worse set of machines, leaders with prices of 0.9 to 1.1 still fell seconds behind before the split.
 With the same margin for a split crew, drifting prices replaced a member in the model within three minutes, which took 54 copies. So a split crew replaces only a member that is poor.
 
 Balancing used to hand a hot range to a follower that was 15% cheaper. On real servers that happened twice in one run, there and back, and cost seconds of 457 and 174 ms. It now takes a follower that is cheaper by a third.
 
 ## What is left of the split
 
-Decisions fall to a fifth to a half of their rate for 200 to 500 ms, from the moment of the cut. The backlog then drains as fast as the three have room. Four nodes on one machine show the same at 48,000 calls a second: 196 ms against a usual 20.
+Decisions fall to a fifth to a half of their rate for 200 to 500 ms, from the moment of the cut. That was with the finer cuts at once. The backlog then drains as fast as the three have room. Four nodes on one machine show the same at 48,000 calls a second: 196 ms against a usual 20.
 
 - In that run the leader lost nine compiled methods within 300 ms, and every replica lost `FloorCache.search` as it applied the cut. On real servers the compilers took 25 to 45% of a core on all three for those seconds.
 - A new slice's calls wait for its followers to confirm the time, which took 55 ms there. The handover ended 130 ms after the cut. The model needs a few milliseconds for each.
 - A profile of the leader showed no single cost.
 
-The finer cuts now wait a second, unless the leader is overloaded. On the real servers it was, so **that wait has not been measured by itself.** One local run with it, and with no traps in compiled code, had 41 ms against a usual 34 to 70.
+A second set of 24 servers then compared the ways of cutting. Two or three generators were robbed in most runs, so the table gives what the five steadiest saw, and the merged figure beside it. The bare tail was 33 to 42 ms, and no audit found a violation.
 
-Next we would let a child inherit its parent's confirmed time, and name the followers as the thirds' first leaders, so that neither step holds a call.
+| Worst p99, ms | The split's first three seconds | The next seven | The whole run, all generators |
+|---|---|---|---|
+| 0.7.0, when its leader could cut slice by slice | 96; 245 | 175; 115 | 1,028; 6,193 |
+| 0.7.0, three more runs | 2,408; 3,195; 647 | 614; 2,621; 950 | 5,538; 3,342; 3,047 |
+| Thirds, and the finer cuts at once | 938; 889; 1,851 | 2,195; 156; 191 | 6,193; 6,980; 2,195 |
+| Thirds, and the finer cuts a second later | 109 | 260 | 881 |
+| **The same, with no taker beyond its share** | 553; 167; 991; 2,834 | 2,146; 424; 496; 2,818 | 2,048; 946; 1,004; 3,097 |
+| Two slices every 150 ms, one to each follower | 194 | 803 | 2,638 |
+
+In the third row 69 and 3 calls of the first two runs were undecided, and in 0.7.0's second run 10. The last two runs of the fifth row also have 0.7.0's beat again.
+
+**These runs do not show that the new split is better than 0.7.0's.** It is worse than 0.7.0 on a leader with room, and the ranges overlap where the leader has none. Seconds after the split's were mostly set by a taker that its host robbed as its load rose.
+
+- **Wrong guess: that an overloaded leader could not wait a second.** Real leaders mostly counted as overloaded, and so cut at once, on top of the handover. Now all wait.
+- **Wrong guess: that the compiler's traps were the whole cause.** One local run with no traps had 41 ms, but it also had the wait. On real servers both runs with no traps fell seconds behind before the split.
+- Cutting by steps is the likeliest gain, since few calls wait at once and the followers warm up as their load grows. It had one run, of a version that copied slices twice. `experiments/thirds-by-steps.patch` mends that, and has not run on real servers.
+
+After that we would let a child inherit its parent's confirmed time, and name the followers as the thirds' first leaders, so that neither step holds a call.
 
 ## What the model found
 
