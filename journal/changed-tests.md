@@ -777,3 +777,42 @@ Only their authors have checked these.
 - **The tests' HTTP caller.** It now takes a new ticket when a node asks for one. `SecurityTest` had failed on that `busy` under load.
 - **The planted bug `last-greeting-wins`.** The test that caught it went with the upgrade from 0.5.0, and a direct test of the address book took its place.
 - **The three tightenings above.**
+
+## The work on the tail and the features of 0.8.0
+
+Two models that wrote none of these changes judged them from their diffs. No audit was weakened.
+
+| Test | Verdict |
+|---|---|
+| `FrozenLeaderTest`, `ADDED` 150 to 110 | **Loosened** workload; restored, and all 12 pass |
+| `SlowNodeTest...SlowOnlyWhileItLeads` | As strict: same bounds, counts the effect in place of the label |
+| `PlacementTest...OverloadsItsLeader` | Same assertions, but the stimulus is narrower: an overloaded leader that is also kept from running now leaves, by design |
+| `RouteAnnouncementTest`, `DiagnosisTest` | Signatures only |
+| `RobbedLeadersTest` (new) | Replaces nothing. By its author's account, a bound went from 60 to 80 ms and "all robbed alike" runs with balancing off, so the default setting is untested there. Diff not read |
+| `AdmissionTest` to `WindowsTest` | A fair replacement of a removed rule. Narrower in one point: a caller is distrusted only beyond its former window. Lost: the assertion of a successor's window (6,000), and a direct test that a few refusals cut no window |
+| `SendWindowTest`, `RoutingFixture` | `attemptForCall` is the former `attempt`; the order by age is stricter. **Looser** in time in two tests (80 to 125 ms, and 50 ms added): `busy` now comes at the timeout, by design, and neither pins the new time |
+| `OverloadTest` | Stricter (5,000 to 3,000 ms). Its expected-to-fail mark was removed wrongly, and is back for `charge` and HTTP. The old tests still call `Router.attempt`, whose meaning changed, so most no longer cover `charge` |
+| `BeatTest` | Followed the new rule; since reverted with the beat |
+| `BinaryConnectionTest` | As strict, with one more case |
+| `FullFleetTest` | Stricter (21 slices for 2; both shapes) |
+| `RouteAnnouncementTest`, two split tests | **Weaker** by design: any node may announce, so nothing shows that a caller connected only to the first leader hears of all 32 |
+| `PlacementTest.onlyOverloadedNodesCopyInAHurry` | Same margin, other workload. It no longer covers a hot workspace's copies |
+| `MergingTest` | Heavier load to reach the same precondition; assertions the same |
+| `FakeRanges`, `SimulatedOperator` | A fake's bug mended; more coverage |
+| `RehearsalTest` | As strict (exact count and index) |
+| `NodesWithLanes`, `SmallSizes` | The old tests keep their former conditions; half the seeds pack, with a small threshold |
+| `JsonFieldsTest`, `DiagnosisTest` | Types only |
+| Python `test_streams.py` | As strict for the new rule, which is a weaker promise on purpose: a generator that is kept and never read is no longer stopped (in the changelog). Dropped ones are tested with automatic collection off, and the former xfail passes. Wall-clock waits became conditions. `test_work_that_cannot_be_dropped_starts_no_collection` only reads a flag. |
+| Python `test_scopes.py` | Weaker for Python, necessarily. In five `open_droppable` rows the runner starts the early bill itself, and `stopped` no longer expects a refusal, since that behaviour is gone. Expected bills are unchanged. No timing or workload was loosened. |
+| `RefundsTest`, `RestoreRefundsTest` | Stricter: equality now covers `returned`. |
+| `BillingCommandsTest`, `RemoteCommandsTest` | As strict: the same endings and five empty columns. |
+| `ReturnBeforeFormat8Test`, `AlertsBeforeARaiseTest` | Stricter: marks removed, old assertions and the 52 hours kept, cases added. |
+| `RiggedCustomer`, `AnswerLaws`, `CustomerView`, `RandomCustomer`, `FuzzedCalls` | Stricter. The same random draws, so seeds keep their histories. The reference only gains figures. It shares its author and definitions with the ledger, so I checked those against a separate model. |
+| `AlertCustomer` | Stricter audits, with none removed. Its workload changed: every call now names one of two subjects, under an added limit for each. So this customer no longer makes calls without a subject. |
+| `docs/invoices.md`'s recipe | Slightly narrower: the plain postpaid customer is gone from it, and two figures are added for the prepaid one. |
+| Two ported planted bugs | The same faults, in the moved code. |
+| `invoice-hides-what-credit-paid` | Stricter: exact figures in the export and the alert, on a split workspace, where the old one asked only that two rows differ. |
+| `later-refund-returns-no-credit` | As strict, since a documented step is enough. The script itself makes the grant, so it proves `returned` and the recipe, and not an automatic return. It adds a resend. |
+| `prepaid-balance-runs-out-unwarned` | Stricter in content: the same amounts, exact alerts, a split and a restore. It waits 30 s for an alert where the old one waited 15 and 10; a split workspace's census can take 8 s, and the wait is not the claim. |
+| 6ff739dbd | A timing was loosened, 8 s to 15 s, but only the set-up's time to make three calls before the anchor, in a test that is new in 0.8.0. No assertion changed. Acceptable; it still depends on the clock. |
+| c4a8dc85e | Only set-up: it retries `tokens create` under new names. Assertions on the token are unchanged. It retries any failure, not only a doubt, and no longer uses `--json` there. Acceptable. |
