@@ -8,6 +8,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
@@ -18,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -139,10 +141,18 @@ class RandomInterleavingsTest {
       Try one = new Try(request, ++events);
       tries.put(request, one);
       long timeoutMs = 1 + random.nextInt(200);
-      if (random.nextInt(4) == 0) {
-        client.router.attemptForCall(request, request.position(), timeoutMs, it -> end(one, it));
-      } else {
-        client.router.attempt(request, request.position(), timeoutMs, it -> end(one, it));
+      long latestNanos = client.nanos() + timeoutMs * 1_000_000 + 2 * Router.SWEEP_NANOS;
+      Consumer<Answer> ended =
+          answer -> {
+            assertThat(client.nanos()).as("a call's end").isLessThanOrEqualTo(latestNanos);
+            end(one, answer);
+          };
+      Position position = request.position();
+      switch (random.nextInt(6)) {
+        case 0 -> client.router.attemptForCall(request, position, timeoutMs, it -> end(one, it));
+        case 1 -> client.resender.send(request, position, timeoutMs, ended);
+        case 2, 3 -> client.resender.sendRepeatable(request, position, timeoutMs, ended);
+        default -> client.router.attempt(request, position, timeoutMs, it -> end(one, it));
       }
     }
 
