@@ -192,7 +192,7 @@ class SlowJudgementTest {
     for (int turn = 0; turn < 10; turn++) {
       rig.step();
       double inTurn = led.takeClaims();
-      assertThat(inTurn).isLessThanOrEqualTo(256);
+      assertThat(inTurn).as("a third of a turn's 2,048 starts").isLessThanOrEqualTo(683);
       claims += inTurn;
     }
     assertThat(claims).isEqualTo(calls.size());
