@@ -82,3 +82,16 @@ The goal is two bare round trips and 5 ms, which was 10 to 13 ms on those days. 
 | The rest, in the caller and in held answers | 2 to 3 |
 
 The first row goes only with a thin spread, whose servers are fuller and take 11 to 13 ms for a call. The fourth fell to 1.5 ms on a leader that had no callers of its own. No shape that we tried has both.
+
+## On one machine
+
+`hot-split.json --nodes 8 --duration 36` ran three times in turn on an otherwise idle 32-core EPYC VM. Every audit was clean. The later build has the pace and the routes of this page, the old beat, and the other work on the tail. Eight servers led its slices.
+
+| | `f12993c2` | `c897c2d0` |
+|---|--:|--:|
+| The hot workspace's worst second, ms | 23.7; 20.5; 20.7 | 26.4; 22.8; 34.3 |
+| The worst of the split's first two seconds | 18; 16; 19 | 26; 23; 34 |
+| Its median | 6.3; 5.7; 5.8 | 5.2; 5.8; 5.8 |
+| CPU a decision, µs | 114; 105; 106 | 133; 107; 109 |
+
+**The goal of 15 ms is missed, and the split's seconds are worse than before.** We did not separate the routes' share in that from the new way of splitting. Both builds also had seconds of about 20 ms before the split.
