@@ -108,4 +108,6 @@ After that we would let a child inherit its parent's confirmed time, and name th
 
 - A crew's ranges are still cut at 2 GiB, so a day of keys makes about 128 groups on three servers.
 - A workspace that cools at night is balanced like any other, and gathered again the next day. Only the wait for the copy's time damps that.
+- `sudden-workspace.json` has not run with these rules. In the model, 480,000 requests a second have twelve leaders within 3 s.
+- On one machine, `hot-split.json` with 8 nodes had worst seconds of 26, 23 and 34 ms, against 24, 21 and 21 before this work and others beside it. The goal was 15.
 - Whole-cluster simulations reach an operator's `servers`, but no rate that makes a crew. `CrewTest` and `FullFleetTest` run those rules on fake ranges.
