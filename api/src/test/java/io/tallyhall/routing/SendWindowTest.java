@@ -57,7 +57,9 @@ class SendWindowTest {
     client.attempt("new", 100);
     client.answerNext(ALLOWED);
     assertThat(keysSent()).containsExactly("old");
-    client.pass(125);
+    client.pass(99);
+    assertThat(client.statuses()).as("just before their timeouts").containsExactly(Status.ALLOWED);
+    client.pass(26);
     assertThat(client.statuses()).containsExactly(Status.ALLOWED, Status.BUSY, Status.BUSY);
   }
 
@@ -98,7 +100,9 @@ class SendWindowTest {
 
     client.answerNext(ALLOWED);
 
-    client.pass(50);
+    client.pass(48);
+    assertThat(client.statuses()).as("just before its timeout").containsExactly(Status.ALLOWED);
+    client.pass(2);
     assertThat(keysSent()).containsExactly("new");
     assertThat(client.statuses()).containsExactlyInAnyOrder(Status.ALLOWED, Status.BUSY);
   }
