@@ -25,6 +25,7 @@ The windows closed the loop. A crowded node gave its callers 50 ms of its rate, 
 - **A timed-out charge stays queued for a second.** It gets only room that no waiting caller wants, so a lasting overload never works for callers who have left. Its late answer is kept for two seconds, and its resend is answered in the client.
 - **A reserve or commit is sent only while a measured round trip still fits.** Otherwise it waits for its timeout, and its resend goes first with a whole one.
 - **The node starts the earliest deadline first,** so charges, which can wait, make way for reserves. That starved patient callers, so the head start is now [at most 75 ms](checks-of-0.8-tail.md#patient-calls-starved).
+  A call with under 30 ms left gets no head start. The figures below were taken before these bounds. At full size the case of slow commits has 645 ms with them, and had 587.
 - **Age counts for a minute,** where it counted for five seconds.
 - **A router stops waiting for a replaced leader.** What that owes ends `unknown` as soon as another node names the successor.
 

@@ -83,10 +83,15 @@ final class Attempt {
     this.direct = direct;
   }
 
-  /** A decision whose caller waits for only a few round trips of a busy node. */
+  /**
+   * A decision whose caller waits for only a few round trips of a busy node. A relayed one is not
+   * held to its timeout, since its refusal has yet to travel back.
+   */
   boolean isImpatient() {
     return awaitsResend
-        || (request instanceof Request.Decide && deadlineNanos - beganNanos < SHORT_TIMEOUT_NANOS);
+        || (mayBeRelayed
+            && request instanceof Request.Decide
+            && deadlineNanos - beganNanos < SHORT_TIMEOUT_NANOS);
   }
 
   boolean hasTimedOut(long nowNanos) {

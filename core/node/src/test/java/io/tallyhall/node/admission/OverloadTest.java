@@ -53,10 +53,27 @@ class OverloadTest {
   @Test
   void javaClientsWithShortTimeoutsRecoverFromAFreeze() {
     callers.way = Way.JAVA_CHARGE;
+    callers.reserves = true;
     run(1_000, 135);
     runWith(Trouble.FROZEN, 200, 135);
     runOut(1_500, 135);
 
+    assertThat(callers.worstSecondMs(0.99)).isLessThan(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the node decides each call's last attempts too late, where it refused them",
+      withExceptions = AssertionError.class)
+  void andSoDoThoseOfTheLastRelease() {
+    callers.way = Way.FORMER_JAVA_CHARGE;
+    callers.reserves = true;
+    run(1_000, 135);
+    runWith(Trouble.FROZEN, 200, 135);
+    run(1_500, 135);
+    run(1_000, 0);
+
+    assertThat(callers.undecided()).isZero();
     assertThat(callers.worstSecondMs(0.99)).isLessThan(1_000);
   }
 

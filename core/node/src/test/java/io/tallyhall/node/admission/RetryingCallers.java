@@ -36,7 +36,9 @@ final class RetryingCallers {
     /** A node forwards it for two seconds, however soon the program hangs up. */
     HTTP,
     /** The Java client's {@code charge} with the program's timeout, which dates each try anew. */
-    JAVA_CHARGE
+    JAVA_CHARGE,
+    /** The same in 0.7.0, whose queue had only the rule that a relay's still has. */
+    FORMER_JAVA_CHARGE
   }
 
   private static final long FORWARDED_MS = 2_000;
@@ -135,9 +137,36 @@ final class RetryingCallers {
         case HTTP ->
             resender.forward(
                 request, position, FORWARDED_MS, (answer, _) -> attempt.answered(answer));
+        case FORMER_JAVA_CHARGE ->
+            sendAsFormerly(time.wallMillis(), time.nanos() + timeoutMs * MS, attempt);
         case JAVA_CHARGE ->
             resender.send(request.firstSentAt(0), position, timeoutMs, attempt::answered);
       }
+    }
+
+    /** That client resends after each refusal, with whatever time is left. */
+    private void sendAsFormerly(long sinceMs, long deadlineNanos, Attempt attempt) {
+      long leftMs = (deadlineNanos - time.nanos()) / MS;
+      if (leftMs <= 0) {
+        return;
+      }
+      String key = Long.toHexString(position.keyLow());
+      var call =
+          new Request.Decide(request.op(), "w", key, AMOUNTS, request.ttlMs(), false, sinceMs);
+      routers
+          .get(caller)
+          .relay(
+              call,
+              leftMs,
+              answer -> {
+                if (answer instanceof Answer.Retry refusal) {
+                  time.after(
+                      refusal.retryAfterMs() * MS,
+                      () -> sendAsFormerly(sinceMs, deadlineNanos, attempt));
+                } else {
+                  attempt.answered(answer);
+                }
+              });
     }
 
     private long pauseNanos(long hintMs) {

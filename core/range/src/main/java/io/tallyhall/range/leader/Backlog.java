@@ -22,6 +22,9 @@ public final class Backlog {
    */
   private static final long MOST_HEAD_START_NANOS = 75_000_000;
 
+  /** A call with less time is likely to be answered too late, so nobody makes way for it. */
+  private static final long LEAST_USEFUL_NANOS = 30_000_000;
+
   /** {@code question} is the first that the gate asked after the call came. */
   private record Waiting(
       RangeAttempt attempt, long sinceNanos, TimeGate.Question question, boolean metClosedGate) {}
@@ -53,7 +56,8 @@ public final class Backlog {
     if (request.settles() || deadline == latest || gateIsClosed) {
       calls.add(call, turn, request.settles(), nowNanos, expiry);
     } else {
-      long headStart = Math.min(latest - deadline, MOST_HEAD_START_NANOS);
+      boolean mayBeInTime = deadline - nowNanos >= LEAST_USEFUL_NANOS;
+      long headStart = mayBeInTime ? Math.min(latest - deadline, MOST_HEAD_START_NANOS) : 0;
       calls.addResend(call, turn, nowNanos - headStart, expiry);
     }
   }
