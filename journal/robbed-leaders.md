@@ -91,6 +91,9 @@ With cold caches on a crowded VM, the three clocks took 76 µs together and the 
 
 A calm node now reads the clocks only after a late timer and every 40 ms, and the file every 40 ms. By those prices that is 0.4% of a core, and 0.4% more for 50 late timers a second. The figures above are from before that change.
 
+With the change, only the robbed node stepped aside in each of three runs on the empty VM. The theft's first two seconds had a p99 of 69 and 17, 21 and 15, and 42 and 41 ms. Before it they had 19 and 16, 36 and 16, and 86 and 17.
+The last of the new runs had two slow seconds, and its VM waited three times as long for its cores. The saving has not been measured on real servers.
+
 ## The small rig
 
 `bench` can now rob nodes and charge for packets. Its thief stops and resumes a process, which needs no privilege and works on any release. The prototype's real-time thread needed both root and pinned cores.
