@@ -75,6 +75,36 @@ class StoppedReplicaTest {
     }
   }
 
+  /** A replica that resumes has nothing to recover, but must still catch up with its leader. */
+  @Test
+  void aNodeWhoseStoppedReplicaWasLeftBehindBecomesReadyAfterAKill() {
+    cluster.add(1, 20);
+    var leader = cluster.leaderOf(POISON).orElseThrow();
+    poisonAll(POISON);
+    for (long key = OTHERS; key < OTHERS + 1_000; key++) {
+      leader.add(key);
+    }
+    cluster.run(3_000);
+
+    // The next leader's first entry reaches only the old one, which takes it as it recovers.
+    TestNode old = leaderOfTheStopped();
+    old.cutPower();
+    cluster.run(10_000);
+    old.start();
+    cluster.run(10_000);
+    long lastIndex = leaderOfTheStopped().host().progress(RANGE).lastIndex();
+    TestNode behind =
+        cluster.founders().stream()
+            .filter(node -> node.host().progress(RANGE).lastIndex() < lastIndex)
+            .findAny()
+            .orElseThrow();
+
+    behind.killLeavingItsNote();
+    behind.start();
+
+    cluster.await("the node is ready", () -> behind.host().isCaughtUp());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aReplicaThatAloneThrowsIsRebuiltFromItsPeers(int faulty) {
@@ -261,6 +291,13 @@ class StoppedReplicaTest {
   private Tally.Outcome poisonAll(long poison) {
     cluster.founders().forEach(node -> node.poison = key -> key == poison);
     return cluster.leaderOf(poison).orElseThrow().add(poison);
+  }
+
+  private TestNode leaderOfTheStopped() {
+    return cluster.founders().stream()
+        .filter(node -> node.host().stopOfLeader(RANGE) != null)
+        .findAny()
+        .orElseThrow();
   }
 
   private void mend(TestNode node) {
