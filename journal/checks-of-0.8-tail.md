@@ -20,7 +20,7 @@ The audits of `bench` and the history check are unchanged. The simulation gained
 
 ## What was run
 
-**`bench`** had 50 s of random faults in each run, most of them just after a split began. A fifth of the calls were hedged, a tenth were resent finish-only, and some were resent with other amounts.
+**`bench`** had 45 to 50 s of random faults in each run, most of them just after a split began. A fifth of the calls were hedged, a tenth were resent finish-only, and some were resent with other amounts.
 Timeouts were 60 to 250 ms, and holds expired after 3 s.
 
 | Cluster | Callers | Budgets | Faults | Keys | Broken promises |
@@ -29,6 +29,8 @@ Timeouts were 60 to 250 ms, and holds expired after 3 s.
 | 3 nodes of 2 lanes | HTTP, single and in batches | Both kinds | 16 freezes, 5 cuts, a theft, 7 splits | 199,365 | None |
 | 5 nodes | The Java client's resends | Scarce | A kill, 16 freezes, 3 cuts, a theft, 3 splits | 417,780 | None |
 | 4 nodes of 0.7.0 | The new Java client's resends | Both kinds | 2 kills, 6 freezes, 3 thefts, 5 splits | 133,952 | None |
+| 4 nodes after the fixes, with 4 `servers` | Single attempts, and HTTP batches | Both kinds | 2 kills, 10 freezes, a cut, 4 splits | 152,747 | None |
+| 4 nodes after the fixes | The resends of 0.7.0's Java client | Both kinds | 22 freezes, 3 cuts, 4 splits | 114,756 | None |
 
 The second run left 2,155 calls undecided after a minute. It was overloaded from its first second, and 0.7.0 was not run beside it.
 
@@ -66,8 +68,11 @@ The last column is the worst second of `OverloadTest`'s slow commits, for which 
 | **At most 75 ms** | 8,000 | 138,552 | 677 |
 | At most 100 to 300 ms | 8,000 | About 139,000 | 730 |
 
-With no head start the slow commits took 2,078 ms. The bound of 75 ms was chosen on that test, and passes it narrowly. The patient calls still wait 1.4 s on average, against 37 ms in the order of arrival.
+With no head start the slow commits took 2,078 ms. The bound of 75 ms was chosen on that test, and passes it narrowly. The patient calls still waited 1.4 s on average, against 37 ms in the order of arrival.
 Our first guess was to keep the order of deadlines and count none as farther than 250 ms. A third to a half of the patient calls then still failed. `MixedPatienceTest` guards this.
+
+Once the slow commits also ran through the Java client's `send`, they failed with 713 ms. Giving no head start to a call with under 30 ms left mended that, and the table is from before it.
+A bound of 60 ms passed too, and one of 50 ms barely, so that figure jumps by a tenth between neighbouring bounds. A head start of a fifth to a third of the difference in deadlines gave 589 to 667 ms, but lost up to 2% of the patient calls.
 
 ### The shipped client lacked the gain
 
@@ -82,6 +87,6 @@ That code is old. A simulated cluster showed the hang, and such a handover is no
 ## What was not tried
 
 - Rates above 8,000 calls a second, apart from surges of a second. So no workspace was hot enough for a crew to replace a member, and no lane opened under load.
-- The Java client of 0.7.0, a split with `servers` in a mixed cluster, TLS and several tokens. By reading, a node's router keeps no answers, and a client's has one token.
+- The Java client's new path in `send` on real nodes, a split with `servers` in a mixed cluster, TLS and several tokens. By reading, a node's router keeps no answers, and a client's has one token.
 - Reads of different periods that share a census, which only a unit test covers.
 - Lost or old disks, wrong clocks and power cuts, which the simulation has.
