@@ -98,3 +98,28 @@ In that test the charge's usage is lost with its key, so the two agree, as for a
 
 A salvage now keeps the earlier image of home beside each slice that is not current, and a restore copies its verdicts before those of the later image. That is safe because a holder's name and a claim's number are never used twice.
 Putting the verdicts into the slice's image at the backup would also work, but a backup would then have to run the ledger, and would not help a survivor that is just as far behind.
+
+## After credits, crews and packed lanes
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `deb2118e3` | 12, from 1, all with lanes | Seed 3 |
+| `f456d05c0` | 150, from 900,000,000 | None |
+| `f456d05c0` | 150, from 900,001,000, with `--lanes 0.7 --backups 0.9` | None |
+| `5b3ed946f` | 200, from 1 | Seed 30 |
+| `bf9961ccc` | 200, from 1 | None |
+
+Two more runs were stopped before they gave a count. So only 300 seeds were new, which is far fewer than a release should have, and they ran before the last changes to the backlog, the client and the cut of a hot range.
+
+Both failures were stalls beside a range that had stopped on the planted fault, and neither gave a wrong answer. No audit was changed. Each seed passes on its own build with its fix.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 3 | A range was sealed for a merge into the stopped one, and no backup could finish | [The stopped leader calls the merge off, or else speaks for the sealed range in a backup](containment.md#a-neighbour-that-is-sealed-for-it) |
+| 30 | A stopped replica had been left behind, and its node was killed. It resumed, so it counted as recovered at once and refused entries. But readiness waits until a resumed replica has caught up | It is left behind only once it has caught up. `StoppedReplicaTest.aNodeWhoseStoppedReplicaWasLeftBehindBecomesReadyAfterAKill` |
+
+Seed 30 is the other half of 8040313, whose fix covered only a replica that recovers. The first test for it passed without the fix: the replica must lack an entry that both of the others have.
+
+A throwaway change of the simulation planted the fault only in a range whose neighbour was sealed for it. With the fix for seed 3, 150 seeds from 910,000,000 passed, and the fault struck in 12.
+In all ten that stopped every replica the neighbour stayed sealed, presumably because the fault met the merge itself. So those seeds tried that wait, and only the named test shows the call-off.
+The simulation still excuses any range that is sealed for a stopped one, and so would not notice if the call-off broke.
