@@ -24,5 +24,5 @@ axes.axvline(
 )
 axes.set(xlabel="Second of the run", ylabel="p99 wait, ms", ylim=0)
 axes.spines[["top", "right"]].set_visible(False)
-axes.legend(frameon=False, loc="upper center")
+axes.legend(frameon=False, loc="upper right")
 figure.savefig(out)

@@ -790,7 +790,7 @@ Two models that wrote none of these changes judged them from their diffs. No aud
 | `RouteAnnouncementTest`, `DiagnosisTest` | Signatures only |
 | `RobbedLeadersTest` (new) | Replaces nothing. By its author's account, a bound went from 60 to 80 ms and "all robbed alike" runs with balancing off, so the default setting is untested there. Diff not read |
 | `AdmissionTest` to `WindowsTest` | A fair replacement of a removed rule. Narrower in one point: a caller is distrusted only beyond its former window. Lost: the assertion of a successor's window (6,000), and a direct test that a few refusals cut no window |
-| `SendWindowTest`, `RoutingFixture` | `attemptForCall` is the former `attempt`; the order by age is stricter. **Looser** in time in two tests (80 to 125 ms, and 50 ms added): `busy` now comes at the timeout, by design, and neither pins the new time |
+| `SendWindowTest`, `RoutingFixture` | `attemptForCall` is the former `attempt`; the order by age is stricter. **Looser** in time in two tests (80 to 125 ms, and 50 ms added): `busy` now comes at the timeout, by design. A later change pins that time |
 | `OverloadTest` | Stricter (5,000 to 3,000 ms). Its expected-to-fail mark was removed wrongly, and is back for `charge` and HTTP. The old tests still call `Router.attempt`, whose meaning changed, so most no longer cover `charge` |
 | `BeatTest` | Followed the new rule; since reverted with the beat |
 | `BinaryConnectionTest` | As strict, with one more case |
@@ -816,3 +816,6 @@ Two models that wrote none of these changes judged them from their diffs. No aud
 | `prepaid-balance-runs-out-unwarned` | Stricter in content: the same amounts, exact alerts, a split and a restore. It waits 30 s for an alert where the old one waited 15 and 10; a split workspace's census can take 8 s, and the wait is not the claim. |
 | 6ff739dbd | A timing was loosened, 8 s to 15 s, but only the set-up's time to make three calls before the anchor, in a test that is new in 0.8.0. No assertion changed. Acceptable; it still depends on the clock. |
 | c4a8dc85e | Only set-up: it retries `tokens create` under new names. Assertions on the token are unchanged. It retries any failure, not only a doubt, and no longer uses `--json` there. Acceptable. |
+| `SlowLinksTest` (31a2c5881) | **Looser** for the default layout: a first read may take 5 round trips, not 4. The old bounds hold only with dealing off, and the forwarder case has no default twin. A small real regression |
+| `SlowJudgementTest` | Bound 256 to 683, following the weight's change from 8 to 3: looser by design |
+| `OverloadTest.javaClientsWithShortTimeouts...` (new) | Reserves added: harder |

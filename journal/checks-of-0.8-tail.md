@@ -77,7 +77,7 @@ A bound of 60 ms passed too, and one of 50 ms barely, so that figure jumps by a 
 ### The shipped client lacked the gain
 
 Kept answers and the queue for timed-out charges served only `Router.attempt`, which only `bench` and the simulation called. A known issue had been removed because of a test that took that path. Without it, that test left 6,833 calls undecided.
-The Java client's `send` now has the path, and the issue is listed again for `charge` and for HTTP.
+The Java client's `send` now has the path, and the known issue is listed again for `charge` and for HTTP.
 
 ### A handover could hang
 

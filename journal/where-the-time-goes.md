@@ -45,3 +45,37 @@ No node took more than 70 ms for a mean attempt. **The other 2.4 s passed outsid
 The same loop ran in the untimed warm-up. From its fourth second to its eighth, at only 18,000 to 30,000 calls a second, the median was 1.3 to 3.4 s.
 
 That gives the order of work: end the loop of refusals, give the hot leader fewer frames, and make a split shed work at once.
+
+## With credits, thirds and crews
+
+This is one run of 570e8654, on other machines and a worse day: 14 servers and 13 generators lost over a core. So the two tables are no fair race, and [the runs on 24 servers](rig-of-0.8.md) are.
+The audit of the same number of keys was complete and clean, and nothing was undecided. In the end 23 servers led the workspace.
+
+| | Measured | The limit | Why the last were last |
+|---|---|---|---|
+| **The hot workspace's worst second, p99** | **2,228 ms**, and 930 on the 31 steadiest generators | 44 ms | They waited for one of the three servers, while it passed its slices on. |
+| A hot call: typical; slowest 1% in a usual second | 41; 107 ms, and 36; 74 on those generators | 17; 44 ms | As before, and robbed generators. |
+| Another workspace's call: the same | 31; 100 ms, and 140 in the worst second | 17; 44 ms | As before. |
+| The start: half, 90% and all of the servers ready | 16.8; 17.1; 18.1 s | About 5 s without the rehearsal | There is no tail. |
+| The split: 32 ranges exist | 3.2 s | One entry, about 17 ms | The thirds wait for a second before they are cut. |
+| The split: half, 90% and all of the generators back under twice their usual p99 | 11; 11; 15 s | One handover, about 20 ms | All waited for the same server. |
+| A server's 400% of a core: computing | 60% in the node's own code | 2% | |
+| ...sending | 29% in the node's system calls, and 140% in the kernel, the tunnels and the probes | Not counted | |
+| ...waiting for the disk; stolen; idle | 14%; 25%; 130% | | Half of the servers lost under 8%, a tenth over 73%, and the worst 188%. |
+| An attempt inside its node, on average | 18.1 ms, of which the sync is 1.5 | 9.3 ms | The I/O threads ran for 36% and waited for 40%. The decision thread ran for 35% and waited for 21%. |
+
+**The loop of refusals is gone, and the worst second is not.** The hot callers heard 12,083 `busy` answers in the whole run, and the median never passed 94 ms in the split, where it had reached 281.
+The leader shed two thirds of its calls within two seconds, and the first slow second had a p99 of 410 ms.
+
+The worst second came four seconds later, when the three servers copied slices to others and handed them over. With a third of the calls, each of them was as full as the one leader had been, since each still heard from all 200 callers.
+The slowest had I/O threads that ran for 65% and waited for 83%, and its host took a third of a core. Its mean attempt took 71 to 90 ms for three seconds.
+
+A trip through that server then passed the callers' timeout of 100 ms, and they counted 543,034 timeouts in the run. We infer that the slowest 1% were reserves, whose late answer [may not be given to a resend](credits-for-callers.md).
+
+## What stands in the way
+
+- **A hot server's cost follows its callers, and hardly its calls.** Only [relays on other servers](relays.md) gave it room, and they added as much wait as they saved.
+- **Spreading costs the servers that are fullest.** A crew that copies nothing avoids it, but [a scarce budget needs more than three servers](scarce-cost.md).
+- **A reserve has a cliff at its caller's timeout,** which turns a wait of 100 ms into one of seconds. No rule yet lets its resend hear the late answer safely.
+
+The median is 2.4 times its limit, and the worst second 50 times.
