@@ -38,6 +38,22 @@ The runs of each set of machines are in their order. Every audit was complete, w
 
 One build differs from itself by more than these builds differ, so single runs rank nothing. What holds in nearly every run is that the callers hear far fewer refusals.
 
+## After those changes
+
+These ran in turn on a fourth set of machines. The last run was fetched before one of its 18 generators had written its part, so its audit is incomplete and its CPU overstated. No audit found a violation.
+
+| Build | Worst second, merged | Worst second, steady | Usual p99, steady | Median, steady | Thousands of `busy` | Undecided | CPU a decision, µs | Bare tail | Servers and generators that lost a core |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.7.0 | 868 | 643 | 75 | 32 | 2,832 | 0 | 89 | 39 | 1; 2 |
+| 4de3f252 | 299 | 291 | 88 | 29 | 181 | 34 | 87 | 31 | 1; 1 |
+| 0.7.0 | 430 | 362 | 72 | 25 | 710 | 0 | 86 | 33 | 1; 1 |
+| 4de3f252 | 1,057 | 844 | 88 | 32 | 5 | 0 | 90 | 34 | 1; 1 |
+| 0.7.0 | 1,270 | 1,130 | 68 | 29 | 249 | 0 | 87 | 34 | 1; 2 |
+| 4de3f252 | 309 | 301 | 69 | 25 | 0 | 0 | 95 | 34 | 1; 1 |
+
+The new build won two pairs and lost one, so **no gain in the worst second is shown**, and the goal of three bare tails is far off. The refusals fell at least fifteenfold in every pair.
+In the first pair both builds fell seconds behind in the untimed warm-up. Release 0.7.0 had caught up by its 13th second, and the new build only by its 26th. We did not trace that, or the 34 calls that it left undecided.
+
 ## What still stands in the way
 
 1. **The unsplit leader has no room.** At 130,000 attempts a second, its decision thread runs or waits for a core 65 to 90% of the time on all but the quickest machines, and its two I/O threads 105 to 125%. Any extra work then makes a queue.
