@@ -94,6 +94,21 @@ In the third row 69 and 3 calls of the first two runs were undecided, and in 0.7
 
 After that we would let a child inherit its parent's confirmed time, and name the followers as the thirds' first leaders, so that neither step holds a call.
 
+## A sudden workspace
+
+`sudden-workspace.json`, cut to 29 s, ran in turn with `f12993c20` on one 32-core EPYC VM. The new build has credits too. Every audit was clean, and nothing was undecided. **Neither was normal within 3 s.**
+
+| Build | Its cores waited for the host, s | The p99 in the first, fourth and ninth second, ms | Thousands of `busy` |
+|---|--:|---|--:|
+| Old | 394 | 2,884; 6,783; 3,736 | 8,219 |
+| New | 154 | 5,407; 3,817; 1,106 | 1,287 |
+| Old | 97 | 2,703; 4,915; 2,490 | 5,947 |
+| New | 38 | 3,195; 893; 287 | 517 |
+| Old | 2 | 582; 47; 151 | 487 |
+| New | 5 | 1,139; 281; 141 | 82 |
+
+The runs rank as the host's load does, so only the last pair compares the builds. There the new one was under 100 ms after 4 s, and the old one after 3 s. The new one still had three leaders after 2 s, when the old had six.
+
 ## What the model found
 
 | Fault | Change |
@@ -108,6 +123,5 @@ After that we would let a child inherit its parent's confirmed time, and name th
 
 - A crew's ranges are still cut at 2 GiB, so a day of keys makes about 128 groups on three servers.
 - A workspace that cools at night is balanced like any other, and gathered again the next day. Only the wait for the copy's time damps that.
-- `sudden-workspace.json` has not run with these rules. In the model, 480,000 requests a second have twelve leaders within 3 s.
 - On one machine, `hot-split.json` with 8 nodes had worst seconds of 26, 23 and 34 ms, against 24, 21 and 21 before this work and others beside it. The goal was 15.
 - Whole-cluster simulations reach an operator's `servers`, but no rate that makes a crew. `CrewTest` and `FullFleetTest` run those rules on fake ranges.
