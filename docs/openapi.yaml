@@ -1213,6 +1213,18 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /health/serving:
+    get:
+      operationId: serving
+      tags: [health]
+      summary: Whether a load balancer should send calls to the node
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /metrics:
     get:
       operationId: metrics

@@ -16,10 +16,6 @@ zones: true
 # node. Where a hostPath is forbidden, turn it off: a note then outlasts a crash, but not its pod.
 bootNotesOnHost: true
 
-# Lets an upgrade restart pods while another is not ready, which may stop all decisions. Turn it on
-# only for an upgrade that mends that pod.
-upgradeBesideUnreadyPod: false
-
 cores: 4
 memory: 8Gi
 disk: 100Gi

@@ -120,7 +120,7 @@ static_resources:
                   address: { socket_address: { address: 10.0.0.3, port_value: 7403 } }
                   health_check_config: { port_value: 7400 }
       health_checks:
-        - http_health_check: { path: /health/ready }
+        - http_health_check: { path: /health/serving }
           # A stopping node serves for 3 s more, so keep both of these shorter than that.
           interval: 1s
           no_traffic_interval: 1s

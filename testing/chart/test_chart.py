@@ -7,7 +7,6 @@ import json
 import os
 import re
 import shlex
-import shutil
 import ssl
 import subprocess
 import tempfile
@@ -26,9 +25,9 @@ LAUNCHER = "./tallyhall"
 RESERVE = "reserve acme k tokens=7 --ttl-ms 3600000 --json"
 
 
-def render(*values: str, chart: str = "deploy/chart") -> subprocess.CompletedProcess[str]:
+def render(*values: str) -> subprocess.CompletedProcess[str]:
     sets = [f"--set={each}" for each in values]
-    command = ["helm", "template", "limits", chart, "--namespace=shop", *sets]
+    command = ["helm", "template", "limits", "deploy/chart", "--namespace=shop", *sets]
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
@@ -75,13 +74,6 @@ class Pod:
 
     def kill(self) -> None:
         self.process.kill()
-        self.process.wait()
-
-    def delete(self, seconds: float) -> None:
-        if hook := self.container.get("lifecycle", {}).get("preStop"):
-            command = list(map(self._expand, hook["exec"]["command"]))
-            subprocess.run(command, env=self._env, timeout=seconds, check=False)
-        self.process.terminate()
         self.process.wait()
 
     def wait_for(self, probe: str) -> None:
@@ -148,17 +140,38 @@ def test_the_pods_found_a_cluster_and_one_comes_back_beside_a_dead_one(
     assert json.loads(second.run(RESERVE, token))["replayed"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a pod stops without looking")
-def test_a_restart_waits_for_an_earlier_pod_that_has_died(pods: list[Pod], tmp_path: Path) -> None:
-    first, second, _ = pods
-    for pod in pods:
-        pod.wait_for("startupProbe")
-    first.run("init", (tmp_path / "secrets/admin.token").read_text())
-    first.kill()
+KUBECTL = """#!/usr/bin/env bash
+# Pods are files that hold their revision. Deleting limits-2 also takes limits-0 down, once.
+cd "$(dirname "$0")"
+case "$*" in
+  *statefulset*) echo "3 new" ;;
+  *"get pod "*) cat "$4" ;;
+  *"/pods/https:limits-0:7400/proxy/health/ready") echo asked >>asked && [[ ! -e down ]] ;;
+  *"/proxy/health/ready") ;;
+  *"delete pod "*) echo new >"$4" && echo "$4" >>deleted && [[ $4 != limits-2 ]] || touch down ;;
+  *) exit 1 ;;
+esac
+"""
 
-    with suppress(subprocess.TimeoutExpired):
-        second.delete(seconds=20)
-    assert second.process.poll() is None
+
+def test_a_restart_waits_for_an_earlier_pod_that_has_died(tmp_path: Path) -> None:
+    (tmp_path / "kubectl").write_text(KUBECTL)
+    (tmp_path / "kubectl").chmod(0o755)
+    for i in range(3):
+        (tmp_path / f"limits-{i}").write_text("old")
+    asked, deleted = tmp_path / "asked", tmp_path / "deleted"
+    asked.touch()
+    env = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+
+    with subprocess.Popen(["deploy/chart/restart", "shop", "limits"], env=env) as restart:
+        while len(asked.read_text().split()) < 3 and restart.poll() is None:
+            time.sleep(0.1)
+        meanwhile = deleted.read_text().split()
+        (tmp_path / "down").unlink()
+
+    assert meanwhile == ["limits-2"]
+    assert deleted.read_text().split() == ["limits-2", "limits-1", "limits-0"]
+    assert restart.returncode == 0
 
 
 @pytest.mark.parametrize("value", ["image=", "nodes=2", "replicas=5"])
@@ -166,26 +179,3 @@ def test_a_bad_value_is_named(value: str) -> None:
     refused = render("image=tallyhall", value)
     assert refused.returncode != 0
     assert value.partition("=")[0] in refused.stderr
-
-
-@pytest.mark.parametrize(
-    ("unready", "is_refused"),
-    [([], False), ([0], True), ([1], True), ([2], False), ([0, 1, 2], False)],
-)
-def test_an_upgrade_stops_no_pod_beside_an_unready_one(
-    unready: list[int], is_refused: bool, tmp_path: Path
-) -> None:
-    pods = [
-        {
-            "metadata": {"name": f"limits-{i}"},
-            "status": {"conditions": [{"type": "Ready", "status": str(i not in unready)}]},
-        }
-        for i in range(3)
-    ]
-    found = json.dumps({"name": "limits", "count": 3, "pods": pods})
-    chart = shutil.copytree("deploy/chart", tmp_path / "chart")
-    (chart / "templates/check.yaml").write_text(
-        '{{ include "tallyhall.refuseSecondOutage" (fromJson `' + found + "`) }}"
-    )
-    rendered = render("image=tallyhall", chart=str(chart))
-    assert (rendered.returncode != 0) == ("is not ready" in rendered.stderr) == is_refused

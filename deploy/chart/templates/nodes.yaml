@@ -1,25 +1,17 @@
 {{- $domain := include "tallyhall.domain" . }}
 {{- $name := .Release.Name }}
-{{- $settings := include "tallyhall.podSettings" . }}
-{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace $name }}
-  {{- if not (or $.Values.upgradeBesideUnreadyPod (eq $settings (dig "annotations" "tallyhall/pod-settings" "" .metadata))) }}
-    {{- $pods := (lookup "v1" "Pod" $.Release.Namespace "").items }}
-    {{- include "tallyhall.refuseSecondOutage" (dict "name" $name "count" .spec.replicas "pods" $pods) }}
-  {{- end }}
-{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: {{ $name }}
   labels: {{- include "tallyhall.labels" . | nindent 4 }}
-  annotations:
-    tallyhall/pod-settings: {{ quote $settings }}
 spec:
   serviceName: {{ $name }}-nodes
   replicas: {{ .Values.nodes }}
-  # No node is ready alone. Updates still go one at a time.
+  # No node is ready alone.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # Kubernetes would stop a pod beside a dead one, so the script `restart` does the upgrades.
+  updateStrategy: { type: OnDelete, rollingUpdate: null }
   selector:
     matchLabels: {{- include "tallyhall.labels" . | nindent 6 }}
   template:
@@ -98,7 +90,7 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 6
           readinessProbe:
-            httpGet: { path: /health/ready, port: https, scheme: HTTPS }
+            httpGet: { path: /health/serving, port: https, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 2
           resources:

@@ -135,7 +135,7 @@ class HttpProtocolTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/", "*", "/health/ready", "/health/live"})
+  @ValueSource(strings = {"/", "*", "/health/ready", "/health/serving", "/health/live"})
   void aLoadBalancersOptionsCheckPasses(String target) throws IOException {
     assertThat(http.raw("OPTIONS " + target + " HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
   }

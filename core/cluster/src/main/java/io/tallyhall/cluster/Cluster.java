@@ -336,6 +336,12 @@ public final class Cluster implements ReplicaListener {
     return hasCaughtUp() && !isRestoring();
   }
 
+  public Service service() {
+    return member != null && identity.isMember() && !isRestoring()
+        ? member.service()
+        : Service.IDLE;
+  }
+
   public boolean isBehind() {
     return member != null && member.isBehind();
   }

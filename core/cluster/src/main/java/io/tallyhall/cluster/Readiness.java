@@ -98,10 +98,21 @@ final class Readiness {
   }
 
   boolean isReady() {
-    return hasBeenReady
-        && !stopping
-        && reporter.status() != MemberStatus.REMOVED
-        && availability.isAvailable();
+    return hasBeenReady && isInService();
+  }
+
+  /** Readiness waits for every range, which may be for good. Callers need only some of them. */
+  Service service() {
+    if (!host.isCaughtUpWhereLed() || standsIn()) {
+      return Service.CATCHES_UP;
+    }
+    return (hasBeenReady || file.content().settled()) && isInService()
+        ? Service.SERVES
+        : Service.IDLE;
+  }
+
+  private boolean isInService() {
+    return !stopping && reporter.status() != MemberStatus.REMOVED && availability.isAvailable();
   }
 
   /** A new identity has forgotten nothing, and may take one copy after another. */

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AgreedTimeTest {
   private static final long TWO_DAYS = 2 * 86_400_000L;
@@ -357,10 +356,7 @@ class AgreedTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a first readiness waits for every range",
-      withExceptions = AssertionError.class)
-  void twoOfFiveThatRestartWithoutTheRestAreReadyForTheRangesThatTheyShare() {
+  void twoOfFiveThatRestartWithoutTheRestServeTheRangesThatTheyShare() {
     fiveThatHaveDecided();
     cluster.nodes.forEach(TestNode::kill);
     cluster.nodes.subList(0, 2).forEach(TestNode::start);
@@ -374,7 +370,9 @@ class AgreedTimeTest {
     cluster.run(60_000);
 
     assertThat(cluster.running().stream().filter(node -> !node.cluster.replicas().led().isEmpty()))
-        .allMatch(TestNode::isReady);
+        .isNotEmpty()
+        .allMatch(node -> node.cluster.service() == Service.SERVES)
+        .noneMatch(TestNode::isReady);
   }
 
   @Test

@@ -112,6 +112,11 @@ public final class Lanes {
     return readiness.judge(lanes);
   }
 
+  /** Whether a load balancer should send calls here. */
+  public boolean serves(List<NodeReadiness.OfLane> lanes) {
+    return readiness.serves(lanes);
+  }
+
   /** Replies exactly once. */
   public void backup(BackupRequest request, Consumer<BackupReply> reply) {
     new LaneBackups(count(), (lane, asked, answer) -> on(lane, node -> node.backup(asked, answer)))

@@ -1,5 +1,6 @@
 package io.tallyhall.node;
 
+import io.tallyhall.cluster.Service;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -15,7 +16,8 @@ public final class NodeReadiness {
    *
    * @param behind it may have a range to make up, which it can learn of after it became ready
    */
-  public record OfLane(boolean joined, boolean ready, boolean behind, boolean hasRanges) {}
+  public record OfLane(
+      boolean joined, boolean ready, boolean behind, boolean hasRanges, Service service) {}
 
   private final BooleanSupplier admitsLanes;
   private final AtomicBoolean hasBeenReady;
@@ -39,5 +41,13 @@ public final class NodeReadiness {
     return deciding.isEmpty()
         ? lanes.getFirst().ready()
         : deciding.stream().anyMatch(OfLane::ready);
+  }
+
+  /** A node that is not ready serves all the same if it waits only for ranges with no leader. */
+  boolean serves(List<OfLane> lanes) {
+    return judge(lanes)
+        || (lanes.stream().noneMatch(lane -> lane.service() == Service.CATCHES_UP)
+            && lanes.stream()
+                .anyMatch(lane -> lane.hasRanges() && lane.service() == Service.SERVES));
   }
 }

@@ -11,38 +11,45 @@ import io.tallyhall.server.security.Tokens;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** What load balancers and monitoring ask. */
 final class ProbeEndpoints {
   private ProbeEndpoints() {}
 
   static void addTo(Routes routes, RunningNode node, Tokens tokens, Metrics metrics) {
-    // Both go through the decision thread, so a node that is stuck fails them.
+    // All go through the decision thread, so a node that is stuck fails them.
     Consumer<HttpCall> live =
         call -> node.readState(call.thread(), _ -> call.reply(Responses.ok(Map.of())));
-    Consumer<HttpCall> ready =
-        call ->
-            node.readState(
-                call.thread(),
-                state ->
-                    call.reply(
-                        state.ready() && tokens.areCurrent()
-                            ? Responses.ok(Map.of())
-                            : Responses.busy(
-                                state.ready() ? Tokens.NOT_CURRENT : whyNotReady(node))));
+    Consumer<HttpCall> ready = probe(node, tokens, RunningNode.State::ready);
+    Consumer<HttpCall> serving = probe(node, tokens, RunningNode.State::serving);
     // Unless told otherwise, HAProxy checks with OPTIONS, and asks for the root.
     for (String method : List.of("GET", "OPTIONS")) {
       routes.add(method + " /health/live", Routes.Guard.PUBLIC, live);
       routes.add(method + " /health/ready", Routes.Guard.PUBLIC, ready);
+      routes.add(method + " /health/serving", Routes.Guard.PUBLIC, serving);
     }
-    routes.add("OPTIONS /", Routes.Guard.PUBLIC, ready);
-    routes.add("OPTIONS *", Routes.Guard.PUBLIC, ready);
+    routes.add("OPTIONS /", Routes.Guard.PUBLIC, serving);
+    routes.add("OPTIONS *", Routes.Guard.PUBLIC, serving);
     SharedReply scrape =
         new SharedReply(
             gathered ->
                 node.readState(
                     HttpCall.OFF_THREAD, state -> gathered.accept(() -> text(metrics, state))));
     routes.add("GET /metrics", Routes.Guard.of(Scope.READ), scrape::serve);
+  }
+
+  private static Consumer<HttpCall> probe(
+      RunningNode node, Tokens tokens, Predicate<RunningNode.State> passes) {
+    return call ->
+        node.readState(
+            call.thread(),
+            state ->
+                call.reply(
+                    passes.test(state) && tokens.areCurrent()
+                        ? Responses.ok(Map.of())
+                        : Responses.busy(
+                            passes.test(state) ? Tokens.NOT_CURRENT : whyNotReady(node))));
   }
 
   private static String whyNotReady(RunningNode node) {

@@ -27,7 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class RunningNode {
   /** The node at one instant. {@code busyNanos} is the mean of its decision threads. */
   public record State(
-      boolean ready, NodeStats stats, int waitingRequests, long busyNanos, int lanes) {}
+      boolean ready,
+      boolean serving,
+      NodeStats stats,
+      int waitingRequests,
+      long busyNanos,
+      int lanes) {}
 
   private record LaneState(
       NodeReadiness.OfLane readiness, NodeStats stats, int waitingRequests, long busyNanos) {}
@@ -176,10 +181,11 @@ public final class RunningNode {
   }
 
   private State merge(List<LaneState> all) {
+    boolean isOpen = !stopping && hasValidCertificate();
+    List<NodeReadiness.OfLane> readiness = all.stream().map(LaneState::readiness).toList();
     return new State(
-        !stopping
-            && hasValidCertificate()
-            && logic.isReady(all.stream().map(LaneState::readiness).toList()),
+        isOpen && logic.isReady(readiness),
+        isOpen && logic.serves(readiness),
         all.stream().map(LaneState::stats).reduce(NodeStats::plus).orElseThrow(),
         all.stream().mapToInt(LaneState::waitingRequests).sum(),
         all.stream().mapToLong(LaneState::busyNanos).sum() / all.size(),

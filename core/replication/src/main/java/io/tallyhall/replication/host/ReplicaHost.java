@@ -57,6 +57,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -512,9 +513,17 @@ public final class ReplicaHost {
    * it.
    */
   public boolean isCaughtUp() {
-    return ticksToHearLeaders == 0
-        && maintenance.tended().stream()
-            .allMatch(replica -> replica.isOnlyAskedAbout() || maintenance.hasSettled(replica));
+    return ticksToHearLeaders == 0 && unsettled().findAny().isEmpty();
+  }
+
+  /** The same, apart from ranges that have no leader to catch up with. */
+  public boolean isCaughtUpWhereLed() {
+    return ticksToHearLeaders == 0 && unsettled().allMatch(maintenance::staysLeaderless);
+  }
+
+  private Stream<LocalReplica> unsettled() {
+    return maintenance.tended().stream()
+        .filter(replica -> !replica.isOnlyAskedAbout() && !maintenance.hasSettled(replica));
   }
 
   public KnownLives lives() {

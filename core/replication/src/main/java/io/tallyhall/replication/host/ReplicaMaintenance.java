@@ -29,6 +29,9 @@ public final class ReplicaMaintenance {
   /** A stale message can make an empty replica that no leader will ever fill. */
   private static final int STRAY_ROUNDS = 60;
 
+  /** Longer than an election. */
+  private static final int LEADERLESS_ROUNDS = 6;
+
   private static final class Observations {
     long appliedLastRound;
     int leaderlessRounds;
@@ -123,6 +126,10 @@ public final class ReplicaMaintenance {
     return observed.hasSettled;
   }
 
+  boolean staysLeaderless(LocalReplica replica) {
+    return observationsOf(replica).leaderlessRounds > LEADERLESS_ROUNDS;
+  }
+
   /** Stays a round behind, so that a follower that comes to lead can serve the others. */
   private void trimLog(LocalReplica replica, long keepBytes) {
     Raft raft = replica.raft();
@@ -151,9 +158,9 @@ public final class ReplicaMaintenance {
 
   private void dropIfStray(LocalReplica replica) {
     Observations observed = observationsOf(replica);
-    boolean stray = replica.state() == null && replica.raft().leader() == Raft.NOBODY;
-    observed.leaderlessRounds = stray ? observed.leaderlessRounds + 1 : 0;
-    if (observed.leaderlessRounds > STRAY_ROUNDS) {
+    boolean isLed = replica.raft().leader() != Raft.NOBODY;
+    observed.leaderlessRounds = isLed ? 0 : observed.leaderlessRounds + 1;
+    if (replica.state() == null && observed.leaderlessRounds > STRAY_ROUNDS) {
       replicas.drop(replica, replicas.removedBy(replica.group()));
     }
   }
