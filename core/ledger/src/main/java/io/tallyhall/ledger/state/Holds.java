@@ -48,6 +48,7 @@ public final class Holds implements LedgerPart<Holds> {
   private final @Nullable Search[] searches = new Search[8];
 
   private long changes;
+  private long boundRenewedThroughMs = Long.MIN_VALUE;
 
   private final WaitingCommits waitingCommits = new WaitingCommits();
 
@@ -87,7 +88,7 @@ public final class Holds implements LedgerPart<Holds> {
   /** Whether that workspace has a hold here that must no longer count at {@code nowMs}. */
   public boolean hasOverdue(Position position, long nowMs) {
     long dueMs = nowMs - GRACE_MS;
-    if (encoded.soonest() > dueMs) {
+    if (!anyMayExpireBy(dueMs)) {
       return false;
     }
     int index = (int) position.workspace() & (searches.length - 1);
@@ -103,7 +104,19 @@ public final class Holds implements LedgerPart<Holds> {
   /** Likewise for the subject that {@code position} lies with. Every replica finds the same. */
   public boolean hasOverdueOfSubject(Position position, long nowMs) {
     long dueMs = nowMs - GRACE_MS;
-    return encoded.soonest() <= dueMs && encoded.hasDue(Bounds.ofSubject(position), dueMs);
+    return anyMayExpireBy(dueMs) && encoded.hasDue(Bounds.ofSubject(position), dueMs);
+  }
+
+  /**
+   * The table's soonest expiry is only a bound, which outlives its hold. A follower has no sweeper
+   * to bring it up to date, and without that each of its commands would search every segment.
+   */
+  private boolean anyMayExpireBy(long dueMs) {
+    if (encoded.soonest() <= dueMs && boundRenewedThroughMs < dueMs) {
+      boundRenewedThroughMs = dueMs;
+      encoded.scanDue(dueMs, _ -> false);
+    }
+    return encoded.soonest() <= dueMs;
   }
 
   public @Nullable Hold get(Position position) {

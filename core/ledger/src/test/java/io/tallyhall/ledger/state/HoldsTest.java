@@ -38,6 +38,16 @@ class HoldsTest {
   }
 
   @Test
+  void aReplicaThatNeverSweepsForgetsTheExpiryOfAHoldThatHasEnded() {
+    holds.put(holdAt(KEY, EXPIRY_MS));
+    holds.put(holdAt(NEIGHBOUR, 2 * EXPIRY_MS));
+    holds.remove(KEY);
+
+    assertThat(holds.hasOverdue(KEY, OVERDUE_MS)).isFalse();
+    assertThat(holds.soonestExpiryMs()).isEqualTo(2 * EXPIRY_MS);
+  }
+
+  @Test
   void aHoldsTermsAreThoseOfTheWholeHold() {
     Hold hold = holdAt(KEY, EXPIRY_MS);
     holds.put(hold);
