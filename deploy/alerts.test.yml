@@ -93,3 +93,18 @@ tests:
       - expr: *losses
         eval_time: 150m
         exp_samples: []
+  - name: a backup that falls behind pages, and so does one that disappears
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_backup_age_seconds{job="backup"}', values: 6x9 66+60x9 stale}
+      - {series: 'tallyhall_backup_proof_age_seconds{job="backup"}', values: 300x19 stale}
+    promql_expr_test:
+      - expr: &backups count by (alertname) (ALERTS{alertstate="firing",alertname=~".*Backup.*"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *backups
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="TallyhallBackupOld"}', value: 1}]
+      - expr: *backups
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="TallyhallBackupGone"}', value: 1}]

@@ -115,3 +115,21 @@ groups:
           or (tallyhall_webhooks_dropped_total > 0 unless tallyhall_webhooks_dropped_total offset 1h)
         labels: {severity: ticket}
         annotations: {summary: "Alerts were given up before the webhook's receiver took them."}
+      # For `tallyhall backup --every 5 --metrics`. Scrape it as a job of another name.
+      - alert: TallyhallBackupOld
+        expr: tallyhall_backup_age_seconds > 60
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Losing the cluster now would lose over a minute. The backup's log says why."}
+      - alert: TallyhallBackupGone
+        expr: >-
+          count by (job) (max_over_time(tallyhall_backup_age_seconds[1d]))
+          unless count by (job) (tallyhall_backup_age_seconds)
+          or up == 0 and on (job, instance) max_over_time(tallyhall_backup_age_seconds[1d])
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "A backup command has stopped, or cannot be scraped."}
+      - alert: TallyhallBackupUnproved
+        expr: tallyhall_backup_proof_age_seconds > 2 * 3600 or increase(tallyhall_backup_missed_keys_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The backup's proofs fail, or one has found keys missing. Read its log."}

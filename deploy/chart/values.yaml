@@ -24,6 +24,20 @@ storageClass: ""
 # Further settings of a node, such as `retention-hours: 48`.
 settings: {}
 
+# A pod that backs the cluster up all the time.
+backup:
+  # A volume claim of your own, which outlives this release. Its storage should outlive the cluster's
+  # too. Without one, no backups are taken.
+  claim: ""
+  # The folder on that volume. A restored cluster needs a new one.
+  folder: first
+  # A secret whose key `token` has an admin token.
+  tokenSecret: tallyhall-backup
+  everySeconds: 5
+  cores: 2
+  memory: 2Gi
+  nodeSelector: {}
+
 clusterDomain: cluster.local
 nodeSelector: {}
 tolerations: []

@@ -138,6 +138,26 @@ def test_the_pods_found_a_cluster_and_one_comes_back_beside_a_dead_one(
     second.wait_for("livenessProbe")
 
     assert json.loads(second.run(RESERVE, token))["replayed"]
+    assert_the_backup_pod_backs_up(tmp_path, token)
+
+
+def assert_the_backup_pod_backs_up(home: Path, token: str) -> None:
+    manifests = render("image=tallyhall", "backup.claim=backups").stdout
+    [backup] = [each for each in yaml.safe_load_all(manifests) if each["kind"] == "Deployment"]
+    [container] = backup["spec"]["template"]["spec"]["containers"]
+    pod = Pod(container, 3, home, home)
+    (home / pod.name / "token/token").write_text(token)
+    pod.start()
+    try:
+        deadline = time.monotonic() + 300
+        while not (home / pod.name / "backups/first/backup").exists():
+            assert pod.process.poll() is None, pod.log.read_text()
+            assert time.monotonic() < deadline, pod.log.read_text()
+            time.sleep(0.2)
+        with urllib.request.urlopen(f"http://{pod.address}:7404/metrics", timeout=60) as metrics:
+            assert b"\ntallyhall_backup_age_seconds " in metrics.read()
+    finally:
+        pod.kill()
 
 
 KUBECTL = """#!/usr/bin/env bash

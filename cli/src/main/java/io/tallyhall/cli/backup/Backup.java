@@ -6,7 +6,11 @@ import io.tallyhall.cli.backup.BackupManifest.Part;
 import io.tallyhall.cli.backup.BackupManifest.Source;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.records.RecordSpan;
+import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -40,6 +44,34 @@ public final class Backup {
    */
   public record Result(BackupSummary backup, long copiedBytes, List<String> silentNodes) {}
 
+  /** The folder cannot take this backup, so another try would be no use. */
+  public static final class WrongFolder extends IOException {
+    WrongFolder(String message) {
+      super(message);
+    }
+  }
+
+  /**
+   * What a proof has found.
+   *
+   * @param spans tile the keyspace or the share
+   * @param slices have exactly the records within those
+   * @param atMs when the backup that it proved was taken
+   * @param missedKeys how many that backup lacked, though it should have had them
+   */
+  record ProvedKeys(
+      List<RecordSpan> spans, List<Slice> slices, long forgottenThroughMs, long atMs, long missedKeys) {
+    /** Its own slices, and what those of a later backup have beyond them. */
+    List<Slice> followedBy(List<Slice> later, BackupFolder folder) throws IOException {
+      List<RecordSpan> beyond =
+          spans.stream()
+              .map(span -> new RecordSpan(span.bounds(), span.throughMs() + 1, Long.MAX_VALUE))
+              .toList();
+      return Stream.concat(slices.stream(), Slice.cut(later, beyond, folder).stream()).toList();
+    }
+  }
+
+  private static final String ANOTHER_CLUSTER = "the folder holds a backup of another cluster; name an empty folder";
   private static final long BYTES_PER_SECOND_A_NODE = 250_000_000;
 
   /** Each buffers up to 16 MiB of keys. */
@@ -47,6 +79,7 @@ public final class Backup {
 
   private final ClusterAccess cluster;
   private final Options options;
+  private final RunKind kind;
   private final RandomGenerator random;
   private final Consumer<String> out;
   private final BackupFolder folder;
@@ -57,19 +90,22 @@ public final class Backup {
   private final AtomicInteger partsDone = new AtomicInteger();
   private final long startedMs;
 
-  private Backup(
+  /** For one call of the method that goes with {@code kind}. */
+  Backup(
       ClusterAccess cluster,
       BackupFolder folder,
       Options options,
+      RunKind kind,
       RandomGenerator random,
       Consumer<String> out)
       throws IOException {
     this.cluster = cluster;
     this.folder = folder;
     this.options = options;
+    this.kind = kind;
     this.random = random;
     this.out = out;
-    progress = new ProgressLines(cluster, out);
+    progress = new ProgressLines(cluster, kind == RunKind.PROOF ? _ -> {} : out);
     map = new ReplicaMap(cluster);
     earlier = new EarlierBackup(folder, options.salvage());
     long bytesPerSecond =
@@ -91,10 +127,10 @@ public final class Backup {
     BackupFolder folder = new BackupFolder(disk);
     folder.requireNoOtherFiles();
     try {
-      return new Backup(cluster, folder, options, random, out).take(options.salvage());
+      return new Backup(cluster, folder, options, RunKind.PROVED, random, out).takeProved(options.salvage());
     } catch (DamagedException _) {
       // It needed a file whose turn had not come.
-      return new Backup(cluster, new BackupFolder(disk), options, random, out).take(true);
+      return new Backup(cluster, new BackupFolder(disk), options, RunKind.PROVED, random, out).takeProved(true);
     }
   }
 
@@ -104,7 +140,7 @@ public final class Backup {
     return disk.list().stream().filter(BackupFolder::isOwnFile).toList();
   }
 
-  private Result take(boolean checksAll) throws IOException {
+  Result takeProved(boolean checksAll) throws IOException {
     long id = random.nextLong(1, Long.MAX_VALUE);
     Optional<BackupManifest> before = manifestToBuildOn();
     folder.begin(id, before);
@@ -112,18 +148,87 @@ public final class Backup {
       buildOn(before.get(), checksAll);
     }
     Collection<StretchCopier> copied = copyStretches();
-    List<Part> parts = copied.stream().flatMap(each -> each.parts().stream()).toList();
-    List<Slice> records = copied.stream().flatMap(each -> each.records().stream()).toList();
+    boolean keepsAPart =
+        partsOf(copied).stream().anyMatch(part -> part.source() == Source.EARLIER_BACKUP);
     long forgottenThroughMs =
-        copied.stream().mapToLong(StretchCopier::forgottenThroughMs).max().orElseThrow();
+        Math.max(
+            forgottenThroughMs(copied), keepsAPart ? before.orElseThrow().forgottenThroughMs() : 0);
+    return commit(id, before, copied, recordsOf(copied), forgottenThroughMs, null);
+  }
+
+  /**
+   * The folder must hold a backup. Throws {@link DamagedException} if that cannot be added to.
+   *
+   * @param proved of that backup or an earlier one, to take the place of the same keys there
+   */
+  Result takeQuick(@Nullable ProvedKeys proved) throws IOException {
+    long id = random.nextLong(1, Long.MAX_VALUE);
+    BackupManifest before = manifestToBuildOn().orElseThrow();
+    folder.begin(id, Optional.of(before));
+    earlier.noteParts(before);
+    List<Slice> old = proved == null ? before.slices() : proved.followedBy(before.slices(), folder);
+    Collection<StretchCopier> copied = copyStretches();
+    List<Part> parts = partsOf(copied);
+    long forgottenThroughMs =
+        Math.max(
+            Math.max(forgottenThroughMs(copied), before.forgottenThroughMs()),
+            proved == null ? 0 : proved.forgottenThroughMs());
+    // A record is dropped for its age only if a replica and the ranges' logs agree on that.
+    long newestMs = parts.stream().mapToLong(Part::timeMs).max().orElseThrow();
+    long expiredThroughMs =
+        Math.min(forgottenThroughMs, newestMs - map.retentionMs() - RecordStore.MARGIN_MS - 1);
+    List<Slice> records =
+        Slice.cut(
+            old.stream().filter(slice -> slice.records().throughMs() > expiredThroughMs).toList(),
+            parts.stream().map(earlier::keptBeside).toList(),
+            folder);
+    for (Slice slice : records) {
+      folder.requireFile(slice.file());
+    }
+    records.addAll(recordsOf(copied));
+    return commit(
+        id,
+        Optional.of(before),
+        copied,
+        records,
+        forgottenThroughMs,
+        proved == null ? before.lastProvedMs() : proved.atMs());
+  }
+
+  /** The folder must keep that backup's files meanwhile. */
+  ProvedKeys prove(BackupManifest backup, boolean checksAll) throws IOException {
+    if (backup.cluster() != map.overview().cluster()) {
+      throw new WrongFolder(ANOTHER_CLUSTER);
+    }
+    Set<String> due = dueFiles(backup);
+    earlier.read(cluster, backup, file -> checksAll || due.contains(file), progress, out);
+    Collection<StretchCopier> copied = copyStretches();
+    List<RecordSpan> spans =
+        partsOf(copied).stream()
+            .map(part -> new RecordSpan(part.bounds(), 0, earlier.nextSinceMs(part.bounds()) - 1))
+            .toList();
+    return new ProvedKeys(
+        spans,
+        Slice.cut(recordsOf(copied), spans, folder),
+        forgottenThroughMs(copied),
+        backup.newestMs(),
+        copied.stream().mapToLong(StretchCopier::missedKeys).sum());
+  }
+
+  private Result commit(
+      long id,
+      Optional<BackupManifest> before,
+      Collection<StretchCopier> copied,
+      List<Slice> records,
+      long forgottenThroughMs,
+      @Nullable Long provedAtMs)
+      throws IOException {
+    List<Part> parts = partsOf(copied);
     // The tokens must be no older than the time that the backup is complete until.
     map.refresh();
     ClusterFacts facts = ClusterFacts.of(map, options.salvage() ? 0 : completeUntilMs(parts));
     if (options.salvage() && before.isPresent()) {
       facts = facts.noOlderThan(before.get(), out);
-    }
-    if (parts.stream().anyMatch(part -> part.source() == Source.EARLIER_BACKUP)) {
-      forgottenThroughMs = Math.max(forgottenThroughMs, before.orElseThrow().forgottenThroughMs());
     }
     var manifest =
         new BackupManifest(
@@ -138,23 +243,40 @@ public final class Backup {
             facts.tokens(),
             facts.zoneRules(),
             facts.tokensAge(),
-            facts.webhook());
+            facts.webhook(),
+            provedAtMs);
     folder.commit(manifest, before, options.keepMs());
     Set<String> silent = new TreeSet<>(map.silentNodes());
     copied.forEach(each -> silent.addAll(each.passedOver()));
     return new Result(BackupSummary.of(manifest), pace.copiedBytes(), List.copyOf(silent));
   }
 
+  private static List<Part> partsOf(Collection<StretchCopier> copied) {
+    return copied.stream().flatMap(each -> each.parts().stream()).toList();
+  }
+
+  private static List<Slice> recordsOf(Collection<StretchCopier> copied) {
+    return copied.stream().flatMap(each -> each.records().stream()).toList();
+  }
+
+  private static long forgottenThroughMs(Collection<StretchCopier> copied) {
+    return copied.stream().mapToLong(StretchCopier::forgottenThroughMs).max().orElseThrow();
+  }
+
   /** Earlier backups are given up for room only if all of this one is sound. */
   private void buildOn(BackupManifest before, boolean checksAll) throws IOException {
     boolean makesRoom = !options.salvage() && folder.keepsTooMany(before, options.keepMs());
-    Set<String> due =
-        Rotation.due(before.records(), before.beganAtMs(), map.timeMs().orElseThrow());
+    Set<String> due = dueFiles(before);
     earlier.read(
         cluster, before, file -> checksAll || makesRoom || due.contains(file), progress, out);
     if (makesRoom && earlier.isSound()) {
       folder.makeRoom(before, options.keepMs());
     }
+  }
+
+  private Set<String> dueFiles(BackupManifest backup) {
+    long lastMs = Math.min(backup.beganAtMs(), backup.lastProvedMs());
+    return Rotation.due(backup.records(), lastMs, map.timeMs().orElseThrow());
   }
 
   private Optional<BackupManifest> manifestToBuildOn() throws IOException {
@@ -171,11 +293,11 @@ public final class Backup {
       return Optional.empty();
     }
     if (before.isPresent() && before.get().cluster() != map.overview().cluster()) {
-      throw new IOException("the folder holds a backup of another cluster; name an empty folder");
+      throw new WrongFolder(ANOTHER_CLUSTER);
     } else if (before.isPresent() && !before.get().bounds().equals(options.share().bounds())) {
-      throw new IOException("the folder holds another part of a backup; name an empty folder");
+      throw new WrongFolder("the folder holds another part of a backup; name an empty folder");
     } else if (before.isPresent() && !before.get().salvagedParts().isEmpty()) {
-      throw new IOException(
+      throw new WrongFolder(
           "the folder holds a salvage, which cannot be added to; name an empty folder");
     }
     return before;
@@ -192,19 +314,20 @@ public final class Backup {
 
   /** Returns them in order of position. */
   private Collection<StretchCopier> copyStretches() throws IOException {
+    int slotsPerNode = kind == RunKind.PROOF ? 1 : SourceSlots.PER_NODE;
     var run =
         new StretchCopier.Run(
             cluster,
             map,
             earlier,
-            new ReplicaCopier(cluster, folder, earlier, pace),
-            new SourceSlots(),
+            new ReplicaCopier(cluster, folder, earlier, pace, kind),
+            new SourceSlots(slotsPerNode),
             options.share().bounds(),
             options.salvage(),
             startedMs,
             partsDone,
             out);
-    int slots = map.answeringNodes() * SourceSlots.PER_NODE;
+    int slots = map.answeringNodes() * slotsPerNode;
     int streams = Math.clamp(slots / options.share().count(), 1, MAX_STREAMS);
     TreeMap<Position, StretchCopier> copied = new TreeMap<>();
     // What a salvage takes for a range depends on what it found for those before.
@@ -217,6 +340,10 @@ public final class Backup {
         copied.put(stretch.first(), copiers.getLast());
       }
       cluster.forEach(copiers, streams, StretchCopier::copy);
+    }
+    if (kind == RunKind.PROOF) {
+      // Its images are not kept, so they need not fit together.
+      return copied.values();
     }
     List<StretchCopier> whole =
         TornWorkspaces.mend(

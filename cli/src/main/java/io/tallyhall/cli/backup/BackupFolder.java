@@ -16,6 +16,7 @@ import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a folder's backups. Each is written once, and the newest backup's manifest is
@@ -40,7 +42,7 @@ final class BackupFolder {
 
   private static final int READINGS = 5;
   private static final int SYNC_EVERY_BYTES = 2 << 20;
-  private static final String MANIFEST = "backup";
+  static final String MANIFEST = "backup";
   private static final String EARLIER_MANIFEST = "-0.manifest";
   private static final Pattern OWN_FILE =
       Pattern.compile("(backup|[0-9a-f]{16}-[0-9]+\\.(image|records|begun|manifest))(\\.draft)?");
@@ -58,14 +60,37 @@ final class BackupFolder {
   /** The generations but the newest, as a run found them. */
   private List<Generation> earlier = List.of();
 
+  /** By the names of their manifests, which take long to read and never change. */
+  private final Map<String, Generation> known;
+
+  private final Predicate<String> spared;
+  private @Nullable BackupManifest current;
+
   BackupFolder(Disk disk) throws IOException {
+    this(disk, new HashMap<>(), _ -> false);
+  }
+
+  /**
+   * For one of many runs in a row.
+   *
+   * @param known they share it
+   * @param spared the files that must stay, though no manifest may name them
+   */
+  BackupFolder(Disk disk, Map<String, Generation> known, Predicate<String> spared)
+      throws IOException {
     this.disk = disk;
+    this.known = known;
+    this.spared = spared;
     found = new TreeSet<>(disk.list());
+    known.keySet().retainAll(found);
   }
 
   /** Empty if no backup into this folder has finished. May throw {@link DamagedException}. */
   Optional<BackupManifest> manifest() throws IOException {
-    return found.contains(MANIFEST) ? Optional.of(manifest(MANIFEST)) : Optional.empty();
+    if (current == null && found.contains(MANIFEST)) {
+      current = manifest(MANIFEST);
+    }
+    return Optional.ofNullable(current);
   }
 
   /** Those whose manifests are sound, oldest first. */
@@ -74,7 +99,7 @@ final class BackupFolder {
     for (String name : found) {
       try {
         if (name.equals(MANIFEST) || isEarlierManifest(name)) {
-          Generation generation = Generation.of(name, manifest(name));
+          Generation generation = generation(name);
           // A run that was killed as it ended has left the newest under both names.
           byId.merge(
               generation.id(), generation, (one, other) -> name.equals(MANIFEST) ? other : one);
@@ -86,6 +111,15 @@ final class BackupFolder {
     return byId.values().stream().sorted(Generations.OLDEST_FIRST).toList();
   }
 
+  private Generation generation(String name) throws IOException {
+    if (name.equals(MANIFEST)) {
+      return Generation.of(name, manifest().orElseThrow());
+    } else if (!known.containsKey(name)) {
+      known.put(name, Generation.of(name, manifest(name)));
+    }
+    return known.get(name);
+  }
+
   BackupManifest manifest(String name) throws IOException {
     List<byte[]> pieces = read(name);
     try {
@@ -94,7 +128,7 @@ final class BackupFolder {
       if (format < 1) {
         throw new DamagedException(name + " is not a manifest");
       } else if (format > BackupManifest.FORMAT) {
-        throw new IOException(
+        throw new Backup.WrongFolder(
             "the backup has format %d, and this release reads up to %d"
                 .formatted(format, BackupManifest.FORMAT));
       }
@@ -111,19 +145,21 @@ final class BackupFolder {
    */
   static <T> T readBesideBackups(List<? extends Disk> disks, Reading<T> reading)
       throws IOException {
-    for (int tries = 0; tries < READINGS; tries++) {
+    for (int tries = 1; ; tries++) {
       List<Long> ids = idsIn(disks);
       try {
         return reading.read();
       } catch (IOException e) {
         if (ids.equals(idsIn(disks))) {
           throw e;
+        } else if (tries == READINGS) {
+          throw new IOException(
+              "%s. A backup is running, and has replaced the one that was being read %d times; stop it, or pick an earlier one with --before"
+                  .formatted(e.getMessage(), READINGS),
+              e);
         }
       }
     }
-    throw new IOException(
-        "a backup is running, and replaced the one that was being read %d times; try between two runs, or on a copy of the folder"
-            .formatted(READINGS));
   }
 
   private static List<Long> idsIn(List<? extends Disk> disks) throws IOException {
@@ -147,7 +183,7 @@ final class BackupFolder {
     Optional<String> other =
         found.stream().filter(name -> !isOwnFile(name) || name.equals(MANIFEST)).findFirst();
     if (other.isPresent() && !holdsBackup()) {
-      throw new IOException(
+      throw new Backup.WrongFolder(
           "the folder holds " + other.get() + ", and no backup; name an empty folder");
     }
   }
@@ -163,17 +199,17 @@ final class BackupFolder {
 
   /** Throws {@link DamagedException} if the file is missing or fails its checksum. */
   List<byte[]> read(String name) throws IOException {
-    return PieceFile.readExisting(disk, existing(name));
+    return PieceFile.readExisting(disk, requireFile(name));
   }
 
   /** The same, keeping nothing. */
   void check(String name) throws IOException {
-    PieceFile.forEach(disk, existing(name), (_, _) -> {});
+    PieceFile.forEach(disk, requireFile(name), (_, _) -> {});
   }
 
   /** Gives the merge that file's records. */
   void addTo(ChunkMerge merge, BackupManifest.RecordsFile file) throws IOException {
-    String name = existing(file.file());
+    String name = requireFile(file.file());
     List<RecordSpan> spans = file.spans().stream().map(BackupManifest.Span::records).toList();
     try {
       PieceFile.forEach(
@@ -188,7 +224,8 @@ final class BackupFolder {
     }
   }
 
-  private String existing(String name) throws DamagedException {
+  /** Returns the name, or throws if the folder had no such file when the run began. */
+  String requireFile(String name) throws DamagedException {
     if (!found.contains(name)) {
       throw new DamagedException(name + " is missing");
     }
@@ -200,7 +237,7 @@ final class BackupFolder {
    * those are, only the runs that are marked as unfinished lose theirs.
    */
   void begin(long id, Optional<BackupManifest> before) throws IOException {
-    run = HexFormat.of().toHexDigits(id);
+    beginBesideRuns(id);
     earlier = generations().stream().filter(each -> !each.manifest().equals(MANIFEST)).toList();
     if (before.isPresent()) {
       keepOnly(before.get(), earlier);
@@ -208,6 +245,16 @@ final class BackupFolder {
       deleteUnless(name -> !found.contains(markOf(name.split("-", 2)[0])));
       PieceFile.write(disk, markOf(run), _ -> {});
     }
+  }
+
+  /** Begins a run that only adds files. */
+  void beginBesideRuns(long id) {
+    run = HexFormat.of().toHexDigits(id);
+  }
+
+  /** Whether this run wrote that file, or is writing it. */
+  boolean isOfThisRun(String name) {
+    return name.startsWith(run + "-");
   }
 
   /**
@@ -241,6 +288,7 @@ final class BackupFolder {
       earlier.add(Generation.of(name, before.get()));
     }
     PieceFile.write(disk, MANIFEST, JSON.writeValueAsBytes(manifest));
+    current = manifest;
     keepOnly(manifest, Generations.kept(earlier, manifest.newestMs(), keepMs));
   }
 
@@ -268,7 +316,7 @@ final class BackupFolder {
     disk.syncNames();
     // In reverse, so that a run's mark outlasts its files.
     for (String name : disk.list().reversed()) {
-      if (isOwnFile(name) && !name.equals(MANIFEST) && !kept.test(name)) {
+      if (isOwnFile(name) && !name.equals(MANIFEST) && !kept.test(name) && !spared.test(name)) {
         disk.delete(name);
       }
     }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param tokens by name, as the cluster stores them
  * @param zoneRules the editions of the nodes' time zone tables; null before format 4
  * @param tokensAge null before format 4
+ * @param provedAtMs null unless a quick round made it; then when the last proved backup was taken
  */
 record BackupManifest(
     int format,
@@ -41,7 +42,8 @@ record BackupManifest(
     Map<String, String> tokens,
     @Nullable List<String> zoneRules,
     @Nullable TokensAge tokensAge,
-    @Nullable Webhook webhook) {
+    @Nullable Webhook webhook,
+    @Nullable Long provedAtMs) {
   static final int FORMAT = 7;
 
   /**
@@ -187,15 +189,16 @@ record BackupManifest(
     private RecordsFile fromFormat1() {
       var all = new RecordSpan(Bounds.ALL, 0, throughMs);
       return new RecordsFile(
-          file, throughMs, bytes, List.of(new Span(all, new RecordTally(0, 0, 0), false)));
+          file, throughMs, bytes, List.of(new Span(all, new RecordTally(0, 0, 0), false, false)));
     }
   }
 
   /**
    * @param proven the tally is of exactly these records, and no other proven span has one of them.
    *     Otherwise they are restored all the same, but a later run does not rely on them.
+   * @param quick a quick round copied them, and the next proof copies them into a larger file
    */
-  record Span(RecordSpan records, RecordTally tally, boolean proven) {}
+  record Span(RecordSpan records, RecordTally tally, boolean proven, boolean quick) {}
 
   /** One backup of the shares that several runs took, which need not be of one time. */
   static BackupManifest joined(List<BackupManifest> shares) throws IOException {
@@ -232,7 +235,8 @@ record BackupManifest(
             .distinct()
             .toList(),
         newer.tokensAge,
-        newer.webhook);
+        newer.webhook,
+        newer.provedAtMs);
   }
 
   /** With only the parts and files that those bounds need. */
@@ -252,7 +256,8 @@ record BackupManifest(
         tokens,
         zoneRules,
         tokensAge,
-        webhook);
+        webhook,
+        provedAtMs);
   }
 
   Bounds bounds() {
@@ -274,7 +279,8 @@ record BackupManifest(
         tokens,
         zoneRules,
         tokensAge,
-        webhook);
+        webhook,
+        provedAtMs);
   }
 
   /** A salvage of an earlier format took the tokens of any survivor. */
@@ -288,6 +294,15 @@ record BackupManifest(
   List<String> files() {
     Stream<String> images = parts.stream().flatMap(Part::images).map(Image::file);
     return Stream.concat(images.distinct(), records.stream().map(RecordsFile::file)).toList();
+  }
+
+  List<Slice> slices() {
+    return records.stream().flatMap(file -> Slice.of(file).stream()).toList();
+  }
+
+  /** When its keys were last compared with the cluster's. */
+  long lastProvedMs() {
+    return provedAtMs == null ? newestMs() : provedAtMs;
   }
 
   List<Part> salvagedParts() {

@@ -14,11 +14,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the folder held when a run began, as far as its files bear the manifest out. */
@@ -37,6 +39,11 @@ final class EarlierBackup {
   EarlierBackup(BackupFolder folder, boolean salvage) {
     this.salvage = salvage;
     this.folder = folder;
+  }
+
+  /** In place of {@link #read}, for a quick round, which needs to know nothing of the keys. */
+  void noteParts(BackupManifest manifest) {
+    manifest.parts().forEach(part -> parts.put(part.bounds().first(), part));
   }
 
   /**
@@ -160,20 +167,51 @@ final class EarlierBackup {
     return entry == null ? bounds : ReplicaCopier.upTo(bounds, entry.getValue().bounds());
   }
 
-  /** Where new records probably begin. The proof finds any that are older. */
-  long nextSinceMs(Position position) {
-    Map.Entry<Position, Part> entry = parts.floorEntry(position);
-    return entry == null ? 0 : entry.getValue().nextSinceMs();
+  /** The folder should have all records there that ended before this. A proof checks that. */
+  long nextSinceMs(Bounds bounds) {
+    Position first = parts.floorKey(bounds.first());
+    return first == null
+        ? 0
+        : parts.subMap(first, true, bounds.last(), true).values().stream()
+            .mapToLong(Part::nextSinceMs)
+            .min()
+            .orElseThrow();
+  }
+
+  /** From when on a proof copies the records there: those of quick rounds, and the new ones. */
+  long unprovedSinceMs(Bounds bounds) {
+    return sound.stream()
+        .filter(slice -> slice.span().quick() && slice.records().bounds().overlaps(bounds))
+        .mapToLong(slice -> slice.records().fromMs())
+        .reduce(nextSinceMs(bounds), Math::min);
+  }
+
+  /** Whether neither expiry nor damage can explain a record that {@link #proven} lacks there. */
+  boolean answersFor(RecordSpan span) {
+    return span.fromMs() > forgottenThroughMs
+        && Stream.concat(damaged.stream(), sound.stream().filter(slice -> !slice.span().proven()))
+            .noneMatch(slice -> slice.records().overlaps(span));
+  }
+
+  /** The records that stay when a quick round makes that part. It has copied the others again. */
+  RecordSpan keptBeside(Part part) {
+    Part old = partAt(part.bounds().first());
+    boolean isTheOldPart = old != null && Objects.equals(old.image(), part.image());
+    // An image that has gone back in time must not get keys whose usage it lacks.
+    return new RecordSpan(
+        part.bounds(),
+        0,
+        isTheOldPart ? Long.MAX_VALUE : Math.min(nextSinceMs(part.bounds()) - 1, part.timeMs()));
   }
 
   /** The records that a proof may count: no two of these slices share one. */
   List<Slice> proven(RecordSpan wanted) throws IOException {
-    return cut(sound.stream().filter(slice -> slice.span().proven()).toList(), wanted);
+    return Slice.cut(sound.stream().filter(slice -> slice.span().proven()).toList(), List.of(wanted), folder);
   }
 
   /** All that the sound files have of that span, to keep where the cluster no longer has it. */
   List<Slice> spare(RecordSpan wanted) throws IOException {
-    return cut(sound, wanted).stream().map(slice -> slice.unproven(slice.records())).toList();
+    return Slice.cut(sound, List.of(wanted), folder).stream().map(slice -> slice.unproven(slice.records())).toList();
   }
 
   /** What damaged files had of that span, so that a restore learns what it lacks. */
@@ -188,29 +226,12 @@ final class EarlierBackup {
     List<byte[]> chunks = folder.read(file.file());
     List<Slice> slices = new ArrayList<>();
     for (Slice listed : Slice.of(file)) {
-      List<Slice> found = slicesOf(listed, chunks, listed.records());
+      List<Slice> found = listed.within(listed.records(), chunks);
       if (listed.span().proven() && !found.equals(List.of(listed))) {
         throw new DamagedException(file.file() + " has other records than the manifest says");
       }
       slices.addAll(found);
     }
     return slices;
-  }
-
-  private List<Slice> cut(List<Slice> slices, RecordSpan wanted) throws IOException {
-    List<Slice> within = new ArrayList<>();
-    for (Slice slice : slices) {
-      if (wanted.covers(slice.records())) {
-        within.add(slice);
-      } else if (wanted.overlaps(slice.records())) {
-        within.addAll(
-            slicesOf(slice, folder.read(slice.file()), wanted.intersect(slice.records())));
-      }
-    }
-    return within;
-  }
-
-  private static List<Slice> slicesOf(Slice whole, List<byte[]> chunks, RecordSpan wanted) {
-    return Slice.of(whole.file(), whole.fileBytes(), chunks, wanted, whole.span().proven());
   }
 }

@@ -27,6 +27,7 @@ final class ExportReader {
   private final String node;
   private final long export;
   private final long timeMs;
+  private final boolean quick;
   private final List<byte[]> image = new ArrayList<>();
   private long nextPage;
   private long forgottenThroughMs;
@@ -37,13 +38,15 @@ final class ExportReader {
       ReadPace pace,
       String node,
       long export,
-      long timeMs) {
+      long timeMs,
+      boolean quick) {
     this.cluster = cluster;
     this.folder = folder;
     this.pace = pace;
     this.node = node;
     this.export = export;
     this.timeMs = timeMs;
+    this.quick = quick;
   }
 
   /** Whole after the first pass. */
@@ -97,7 +100,7 @@ final class ExportReader {
       }
       if (chunkBytes >= FILE_BYTES || (page.last() && chunkBytes > 0)) {
         String file = folder.write("records", chunks);
-        pass.written().addAll(Slice.of(file, chunkBytes, chunks, RecordSpan.ALL, scanning));
+        pass.written().addAll(Slice.of(file, chunkBytes, chunks, RecordSpan.ALL, scanning, quick));
         chunks.clear();
         chunkBytes = 0;
       }

@@ -1,11 +1,10 @@
 package io.tallyhall.cli.backup;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** The backups in one folder, which share their files of keys. */
@@ -20,7 +19,7 @@ final class Generations {
    * @param takenAtMs by its newest range, since one that has stopped holds {@code beganAtMs} back
    */
   record Generation(
-      String manifest, long id, long beganAtMs, long takenAtMs, long newestMs, List<String> files) {
+      String manifest, long id, long beganAtMs, long takenAtMs, long newestMs, long provedAtMs, List<String> files) {
     static Generation of(String name, BackupManifest manifest) {
       return new Generation(
           name,
@@ -28,7 +27,16 @@ final class Generations {
           manifest.beganAtMs(),
           manifest.newestMs(),
           manifest.endedAtMs(),
+          manifest.lastProvedMs(),
           manifest.files());
+    }
+
+    private long hour() {
+      return takenAtMs / HOUR_MS;
+    }
+
+    private boolean isProvedInItsHour() {
+      return provedAtMs / HOUR_MS == hour();
     }
 
     Restore.Generation describe() {
@@ -45,18 +53,22 @@ final class Generations {
   /**
    * Of the earlier backups, oldest first: the last, and the first of each hour that reaches into
    * the {@code keepMs} before {@code nowMs}. A count alone would reach back only minutes if runs
-   * are frequent.
+   * are frequent. An hour's first proved backup is preferred, since it names far fewer files than
+   * a quick round's.
    */
   static List<Generation> kept(List<Generation> earlier, long nowMs, long keepMs) {
-    List<Generation> kept = new ArrayList<>();
-    Set<Long> hours = new HashSet<>();
+    Map<Long, Generation> hourly = new HashMap<>();
     for (Generation each : earlier) {
-      long hour = each.takenAtMs() / HOUR_MS;
-      boolean hourly = hour >= (nowMs - keepMs) / HOUR_MS && hours.add(hour);
-      if (keepMs > 0 && (hourly || each.equals(earlier.getLast()))) {
-        kept.add(each);
+      if (each.hour() >= (nowMs - keepMs) / HOUR_MS) {
+        hourly.merge(
+            each.hour(),
+            each,
+            (first, later) -> later.isProvedInItsHour() && !first.isProvedInItsHour() ? later : first);
       }
     }
-    return kept;
+    return earlier.stream()
+        .filter(each -> keepMs > 0)
+        .filter(each -> each.equals(hourly.get(each.hour())) || each.equals(earlier.getLast()))
+        .toList();
   }
 }

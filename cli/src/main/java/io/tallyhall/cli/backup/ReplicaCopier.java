@@ -14,7 +14,7 @@ final class ReplicaCopier {
    * What the folder now has of one replica.
    *
    * @param bounds those of the image that were asked for
-   * @param records all that the replica has there, in new files or earlier ones
+   * @param records what the {@link RunKind} wants of the replica's there, in new files or earlier ones
    */
   record Copy(
       Bounds bounds,
@@ -24,7 +24,8 @@ final class ReplicaCopier {
       long forgottenThroughMs,
       List<Slice> records,
       boolean sourceLacksKeys,
-      boolean sourceIsDamaged) {}
+      boolean sourceIsDamaged,
+      long missedKeys) {}
 
   private interface Reading<T> {
     T read(ExportReader export, BackupReply.Opened opened) throws IOException;
@@ -34,16 +35,23 @@ final class ReplicaCopier {
   private final BackupFolder folder;
   private final EarlierBackup earlier;
   private final ReadPace pace;
+  private final RunKind kind;
 
-  ReplicaCopier(ClusterAccess cluster, BackupFolder folder, EarlierBackup earlier, ReadPace pace) {
+  ReplicaCopier(ClusterAccess cluster, BackupFolder folder, EarlierBackup earlier, ReadPace pace, RunKind kind) {
     this.cluster = cluster;
     this.folder = folder;
     this.earlier = earlier;
     this.pace = pace;
+    this.kind = kind;
   }
 
   Copy copy(String node, BackupRequest.Open open) throws IOException {
     return whileOpen(node, open, (export, opened) -> read(export, open, opened));
+  }
+
+  /** The run wants no older record there, so the node need not look at older files. */
+  long wantedSinceMs(Bounds bounds) {
+    return kind == RunKind.QUICK ? earlier.nextSinceMs(bounds) : 0;
   }
 
   LaterImage copyImage(String node, BackupRequest.Open open) throws IOException {
@@ -62,7 +70,7 @@ final class ReplicaCopier {
     try {
       BackupReply.Opened opened = cluster.call(node, open, BackupReply.Opened.class);
       return reading.read(
-          new ExportReader(cluster, folder, pace, node, open.export(), opened.timeMs()), opened);
+          new ExportReader(cluster, folder, pace, node, open.export(), opened.timeMs(), kind == RunKind.QUICK), opened);
     } finally {
       try {
         cluster.call(node, new BackupRequest.Close(open.export()), BackupReply.Done.class);
@@ -81,7 +89,11 @@ final class ReplicaCopier {
     Bounds bounds = upTo(open.bounds(), opened.bounds());
     VerifiedRecords verified =
         opened.scans()
-            ? VerifiedRecords.make(export, earlier, bounds, opened.timeMs())
+            ? switch (kind) {
+              case PROVED -> VerifiedRecords.make(export, earlier, bounds, opened.timeMs());
+              case QUICK -> VerifiedRecords.copyNew(export, earlier, bounds, opened.timeMs());
+              case PROOF -> VerifiedRecords.prove(export, earlier, bounds);
+            }
             : VerifiedRecords.copyAll(export, earlier, bounds);
     return new Copy(
         bounds,
@@ -91,6 +103,7 @@ final class ReplicaCopier {
         export.forgottenThroughMs(),
         verified.slices(),
         verified.sourceLacksKeys(),
-        opened.lostKeys());
+        opened.lostKeys(),
+        verified.missedKeys());
   }
 }

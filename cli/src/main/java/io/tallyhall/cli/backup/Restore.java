@@ -250,7 +250,7 @@ public final class Restore {
       throws IOException {
     return BackupFolder.readBesideBackups(
         disks,
-        () -> new Restore(cluster, disks, share, options, out).result(List.of(), false, List.of()));
+        () -> HeldBackup.read(disks, held -> new Restore(cluster, held, share, options, out).result(List.of(), false, List.of())));
   }
 
   public static Result run(ClusterAccess cluster, Disk disk, Consumer<String> out)
@@ -275,7 +275,7 @@ public final class Restore {
       Consumer<String> out)
       throws IOException {
     try {
-      return new Restore(cluster, disks, share, options, out).run();
+      return HeldBackup.read(disks, held -> new Restore(cluster, held, share, options, out).run());
     } catch (ClusterAccess.Unavailable e) {
       throw new IOException(e.getMessage() + ". The restore is not finished; run it again", e);
     }

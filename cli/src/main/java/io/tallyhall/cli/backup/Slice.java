@@ -4,6 +4,10 @@ import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.backup.BackupManifest.Span;
 import io.tallyhall.storage.records.RecordSpan;
 import io.tallyhall.storage.records.RecordTally;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import java.io.IOException;
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,10 +17,39 @@ import java.util.Map;
 record Slice(String file, long fileBytes, Span span) {
   /** What those chunks of the file have of {@code wanted}. */
   static List<Slice> of(
-      String file, long fileBytes, List<byte[]> chunks, RecordSpan wanted, boolean proven) {
+      String file, long fileBytes, List<byte[]> chunks, RecordSpan wanted, boolean proven, boolean quick) {
     return wanted.tally(chunks).stream()
-        .map(each -> new Slice(file, fileBytes, new Span(each.span(), each.tally(), proven)))
+        .map(each -> new Slice(file, fileBytes, new Span(each.span(), each.tally(), proven, quick)))
         .toList();
+  }
+
+  /**
+   * What the slices have within those spans, whose bounds must follow one another without a gap. A
+   * file is read only if a slice of it is partly wanted.
+   */
+  static List<Slice> cut(List<Slice> slices, List<RecordSpan> wanted, BackupFolder folder)
+      throws IOException {
+    TreeMap<Position, RecordSpan> byLast = new TreeMap<>();
+    wanted.forEach(span -> byLast.put(span.bounds().last(), span));
+    Bounds all = new Bounds(wanted.getFirst().bounds().first(), wanted.getLast().bounds().last());
+    List<Slice> within = new ArrayList<>();
+    for (Slice slice : slices) {
+      RecordSpan has = slice.records();
+      List<RecordSpan> beside =
+          byLast.tailMap(has.bounds().first()).values().stream()
+              .takeWhile(span -> span.bounds().overlaps(has.bounds()))
+              .toList();
+      List<RecordSpan> shared = beside.stream().filter(has::overlaps).map(has::intersect).toList();
+      if (all.covers(has.bounds())
+          && beside.stream()
+              .allMatch(span -> span.fromMs() <= has.fromMs() && has.throughMs() <= span.throughMs())) {
+        within.add(slice);
+      } else if (!shared.isEmpty()) {
+        List<byte[]> chunks = folder.read(slice.file);
+        shared.forEach(span -> within.addAll(slice.within(span, chunks)));
+      }
+    }
+    return within;
   }
 
   static List<Slice> of(RecordsFile file) {
@@ -45,8 +78,13 @@ record Slice(String file, long fileBytes, Span span) {
     return span.tally();
   }
 
+  /** Counts anew what the chunks of its file have of that span. */
+  List<Slice> within(RecordSpan wanted, List<byte[]> chunks) {
+    return of(file, fileBytes, chunks, wanted, span.proven(), span.quick());
+  }
+
   /** The same records, or some of them, as a slice that no later proof counts. */
   Slice unproven(RecordSpan records) {
-    return new Slice(file, fileBytes, new Span(records, span.tally(), false));
+    return new Slice(file, fileBytes, new Span(records, span.tally(), false, false));
   }
 }

@@ -9,16 +9,21 @@ import java.util.Map;
 
 /** Spreads a run's reading over the nodes, and bounds how much of it one node does. Thread-safe. */
 final class SourceSlots {
-  /** A node serves 4 exports. That leaves one for another run, or for a lost {@code Close}. */
+  /** A node serves 4 exports. That leaves one for a proof, or for a lost {@code Close}. */
   static final int PER_NODE = 3;
 
+  private final int perNode;
   private final Map<String, Integer> taken = new HashMap<>();
+
+  SourceSlots(int perNode) {
+    this.perNode = perNode;
+  }
 
   /** Waits for a slot on the least busy of those nodes; of equals, the first. */
   synchronized String take(List<String> nodes) throws InterruptedIOException {
     while (true) {
       String node = Collections.min(nodes, Comparator.comparingInt(this::takenOn));
-      if (takenOn(node) < PER_NODE) {
+      if (takenOn(node) < perNode) {
         taken.merge(node, 1, Integer::sum);
         return node;
       }

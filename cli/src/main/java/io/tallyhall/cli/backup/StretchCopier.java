@@ -75,6 +75,7 @@ final class StretchCopier {
   private final Set<String> warnings = new TreeSet<>();
 
   private long forgottenThroughMs;
+  private long missedKeys;
 
   StretchCopier(Run run, Bounds stretch, RandomGenerator random) {
     this.run = run;
@@ -167,6 +168,10 @@ final class StretchCopier {
     return forgottenThroughMs;
   }
 
+  long missedKeys() {
+    return missedKeys;
+  }
+
   private Part copyFrom(Position first) throws IOException {
     doubted = null;
     int turn = run.partsDone().get();
@@ -222,7 +227,7 @@ final class StretchCopier {
     String node = takeSource(first, leader, turn, attempt);
     Bounds rest = new Bounds(first, stretch.last());
     var open =
-        new BackupRequest.Open(random.nextLong(), barrier.range(), rest, barrier.index(), 0, false);
+        new BackupRequest.Open(random.nextLong(), barrier.range(), rest, barrier.index(), run.copier().wantedSinceMs(rest), false);
     ReplicaCopier.Copy copy;
     try {
       copy = run.copier().copy(node, open);
@@ -416,6 +421,7 @@ final class StretchCopier {
   private Part keep(
       ReplicaCopier.Copy copy, Source source, @Nullable LogEntry reached, boolean cutLog) {
     records.addAll(copy.records());
+    missedKeys += copy.missedKeys();
     forgottenThroughMs = Math.max(forgottenThroughMs, copy.forgottenThroughMs());
     return new Part(
         copy.bounds(),

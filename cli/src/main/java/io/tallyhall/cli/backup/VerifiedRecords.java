@@ -17,11 +17,12 @@ import java.util.stream.Stream;
  *
  * @param slices have exactly the replica's records
  * @param sourceLacksKeys the folder had more in some window, which the replica has not forgotten
+ * @param missedKeys how many the folder should have had, and lacked for no known reason
  */
-record VerifiedRecords(List<Slice> slices, boolean sourceLacksKeys) {
+record VerifiedRecords(List<Slice> slices, boolean sourceLacksKeys, long missedKeys) {
   static VerifiedRecords make(
       ExportReader export, EarlierBackup earlier, Bounds bounds, long timeMs) throws IOException {
-    long sinceMs = earlier.nextSinceMs(bounds.first());
+    long sinceMs = earlier.unprovedSinceMs(bounds);
     List<Slice> slices = new ArrayList<>(earlier.proven(new RecordSpan(bounds, 0, sinceMs - 1)));
     ExportReader.Pass pass = export.scan(0, slices.isEmpty() ? 0 : sinceMs, timeMs);
     slices.addAll(pass.written());
@@ -38,10 +39,36 @@ record VerifiedRecords(List<Slice> slices, boolean sourceLacksKeys) {
         slices.addAll(export.scan(fromMs, fromMs, Math.min(timeMs, theirs.lastMs())).written());
       }
     }
-    if (!byWindow(slices.stream().map(Slice::tally)).equals(source)) {
-      throw new ClusterAccess.Unavailable("the keys that a replica sent are not those it counted");
+    requireTallies(slices, source);
+    return new VerifiedRecords(slices, lacksKeys(source, held, export.forgottenThroughMs()), 0);
+  }
+
+  /** Of only the records that the folder claims to have, which are also held against that claim. */
+  static VerifiedRecords prove(ExportReader export, EarlierBackup earlier, Bounds bounds)
+      throws IOException {
+    long throughMs = earlier.nextSinceMs(bounds) - 1;
+    VerifiedRecords made = make(export, earlier, bounds, Math.max(0, throughMs));
+    Map<Long, RecordTally> source = byWindow(made.slices.stream().map(Slice::tally));
+    Map<Long, RecordTally> claimed =
+        byWindow(earlier.proven(new RecordSpan(bounds, 0, throughMs)).stream().map(Slice::tally));
+    long missed = 0;
+    for (RecordTally theirs : source.values()) {
+      RecordTally ours = claimed.get(theirs.windowMs());
+      if (earlier.answersFor(new RecordSpan(bounds, theirs.windowMs(), theirs.lastMs()))) {
+        missed += Math.max(0, theirs.count() - (ours == null ? 0 : ours.count()));
+      }
     }
-    return new VerifiedRecords(slices, lacksKeys(source, held, export.forgottenThroughMs()));
+    return new VerifiedRecords(
+        made.slices, lacksKeys(source, claimed, export.forgottenThroughMs()), missed);
+  }
+
+  /** Of only the records that ended since the last backup. */
+  static VerifiedRecords copyNew(
+      ExportReader export, EarlierBackup earlier, Bounds bounds, long timeMs) throws IOException {
+    long sinceMs = earlier.nextSinceMs(bounds);
+    ExportReader.Pass pass = export.scan(sinceMs, sinceMs, timeMs);
+    requireTallies(pass.written(), byWindow(pass.source().stream()));
+    return new VerifiedRecords(pass.written(), false, 0);
   }
 
   /** Copies every record, for a replica that cannot scan. Some may come twice. */
@@ -54,7 +81,15 @@ record VerifiedRecords(List<Slice> slices, boolean sourceLacksKeys) {
         lacksKeys(
             byWindow(slices.stream().map(Slice::tally)),
             byWindow(held.stream().map(Slice::tally)),
-            export.forgottenThroughMs()));
+            export.forgottenThroughMs()),
+        0);
+  }
+
+  private static void requireTallies(List<Slice> slices, Map<Long, RecordTally> source)
+      throws ClusterAccess.Unavailable {
+    if (!byWindow(slices.stream().map(Slice::tally)).equals(source)) {
+      throw new ClusterAccess.Unavailable("the keys that a replica sent are not those it counted");
+    }
   }
 
   private static boolean lacksKeys(

@@ -7,6 +7,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.cli.backup.Backup;
 import io.tallyhall.cli.backup.Share;
 import io.tallyhall.server.runtime.FolderDisk;
+import io.tallyhall.cli.backup.BackupRounds;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -29,6 +34,24 @@ public final class BackupCommands {
         paramLabel = "DIR",
         description = "Empty, or with an earlier backup of this cluster.")
     private @Nullable Path folder;
+
+    @Option(
+        names = "--every",
+        paramLabel = "SECONDS",
+        description = "Stay running, and back up this often.")
+    private @Nullable Integer everySeconds;
+
+    @Option(
+        names = "--prove-every",
+        paramLabel = "SECONDS",
+        description = "With --every, compare all keys with the cluster's this often (${DEFAULT-VALUE}).")
+    private int proveEverySeconds = 600;
+
+    @Option(
+        names = "--metrics",
+        paramLabel = "HOST:PORT",
+        description = "With --every, serve the backup's age at /metrics there, over plain HTTP.")
+    private @Nullable String metricsAddress;
 
     @Option(
         names = "--mb-per-s",
@@ -62,7 +85,16 @@ public final class BackupCommands {
         throw new IllegalArgumentException("--mb-per-s must be 1 or more");
       } else if (keepHours < 0) {
         throw new IllegalArgumentException("--keep-hours must be 0 or more");
+      } else if (everySeconds != null && everySeconds < 1) {
+        throw new IllegalArgumentException("--every must be 1 second or more");
+      } else if (proveEverySeconds < 1 || proveEverySeconds > 3_600) {
+        throw new IllegalArgumentException("--prove-every must be from 1 to 3600 seconds");
+      } else if (everySeconds != null && salvage) {
+        throw new IllegalArgumentException("a salvage is taken once, so it takes no --every");
+      } else if (everySeconds == null && metricsAddress != null) {
+        throw new IllegalArgumentException("--metrics needs --every");
       }
+      InetSocketAddress metricsAt = metricsAddress == null ? null : parseAddress(metricsAddress);
       var options =
           new Backup.Options(
               megabytesPerSecond == null ? 0 : megabytesPerSecond * 1_000_000L,
@@ -72,6 +104,9 @@ public final class BackupCommands {
       try (FolderDisk disk =
           new FolderDisk(PartFolders.toWrite(requireNonNull(folder), options.share()))) {
         disk.keepToOwner(Backup.filesIn(disk));
+        if (everySeconds != null) {
+          throw keepBackingUp(api, disk, options, Duration.ofSeconds(everySeconds), metricsAt);
+        }
         return ok(
             Backup.take(
                 new HttpClusterAccess(api, salvage),
@@ -80,6 +115,38 @@ public final class BackupCommands {
                 new SplittableRandom(),
                 err()::println));
       }
+    }
+
+    /** Returns why it has ended. */
+    private IOException keepBackingUp(
+        Api api, FolderDisk disk, Backup.Options options, Duration every, @Nullable InetSocketAddress metricsAt)
+        throws IOException {
+      var rounds =
+          new BackupRounds(
+              disk, options, TimeUnit.SECONDS.toMillis(proveEverySeconds), new SplittableRandom(), err()::println);
+      var metrics = new BackupMetrics(rounds);
+      var cluster = new HttpClusterAccess(api, false).followingMembers();
+      try (var _ = metricsAt == null ? null : metrics.serveAt(metricsAt)) {
+        return new BackupLoop(cluster, rounds, metrics, err()).run(every, this::showRound);
+      }
+    }
+
+    private void showRound(Backup.Result result) {
+      PrintWriter out = requireNonNull(spec).commandLine().getOut();
+      if (json) {
+        out.println(ok(result));
+      } else {
+        show(ok(result), out);
+      }
+      out.flush();
+    }
+
+    private static InetSocketAddress parseAddress(String text) {
+      Matcher parts = Pattern.compile("(.+):(\\d{1,5})").matcher(text);
+      if (!parts.matches() || Integer.parseInt(parts.group(2)) > 65_535) {
+        throw new IllegalArgumentException("--metrics must be like 127.0.0.1:7404, not " + text);
+      }
+      return new InetSocketAddress(parts.group(1), Integer.parseInt(parts.group(2)));
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.tallyhall.server.security.Webhook;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -54,7 +55,11 @@ final class HttpClusterAccess implements ClusterAccess {
   private final Map<String, String> urls = new ConcurrentHashMap<>();
   private final boolean withRemovedNodes;
   private boolean single;
+  private boolean followsMembers;
   private long cluster;
+
+  /** The address that last gave a complete list of the members. */
+  private volatile String lister = "";
 
   /**
    * @param withRemovedNodes whether each address of {@code --url} counts as a node, member or not
@@ -72,6 +77,12 @@ final class HttpClusterAccess implements ClusterAccess {
     return this;
   }
 
+  /** For a command that runs for long: once it knows the members, it needs no node of {@code --url}. */
+  HttpClusterAccess followingMembers() {
+    followsMembers = true;
+    return this;
+  }
+
   @Override
   public void foundForRestore() throws IOException {
     api.send(
@@ -81,6 +92,10 @@ final class HttpClusterAccess implements ClusterAccess {
   /** While the directory is down a node lists only its own peers, so each is asked for more. */
   @Override
   public List<String> nodes() throws IOException {
+    List<String> members = followsMembers ? membersByAKnownNode() : List.of();
+    if (!members.isEmpty()) {
+      return members;
+    }
     requireOneCluster();
     if (!note(api.get("/v1/admin/nodes"))) {
       Set<String> asked = new HashSet<>();
@@ -89,13 +104,7 @@ final class HttpClusterAccess implements ClusterAccess {
         String url = unasked.poll();
         if (url != null && asked.add(url)) {
           try {
-            call(url, url, new BackupRequest.Inventory(), BackupReply.Inventory.class);
-            note(
-                send(
-                    url,
-                    url,
-                    new Call(Call.Kind.READ, "GET", "/v1/admin/nodes", Map.of(), null),
-                    SHORT_TIMEOUT));
+            note(listingAt(url));
           } catch (Unavailable _) {
             // It is reported as silent once it is asked for its replicas.
           }
@@ -113,6 +122,31 @@ final class HttpClusterAccess implements ClusterAccess {
       }
     }
     return List.copyOf(urls.keySet());
+  }
+
+  /** Empty if no known node has a complete list. */
+  private List<String> membersByAKnownNode() throws IOException {
+    String first = lister;
+    for (String url :
+        urls.values().stream().sorted(Comparator.comparing(each -> !each.equals(first))).toList()) {
+      try {
+        JsonNode listing = listingAt(url);
+        if (note(listing)) {
+          lister = url;
+          return listing.path("nodes").valueStream().map(node -> node.path("name").asText()).toList();
+        }
+      } catch (Unavailable _) {
+        // It is reported as silent once it is asked for its replicas.
+      }
+    }
+    return List.of();
+  }
+
+  /** The first call fails if the address leads to another cluster. */
+  private JsonNode listingAt(String url) throws IOException {
+    call(url, url, new BackupRequest.Inventory(), BackupReply.Inventory.class);
+    return send(
+        url, url, new Call(Call.Kind.READ, "GET", "/v1/admin/nodes", Map.of(), null), SHORT_TIMEOUT);
   }
 
   /** Otherwise whichever address answers first would choose what is copied or restored. */

@@ -74,7 +74,7 @@ class GenerationsTest {
     long nowMs = 0;
     for (int run = 0; run < 30 * 60 + 30; run++) {
       List<Generation> earlier = new ArrayList<>(kept);
-      earlier.add(new Generation("m" + run, run, nowMs, nowMs, nowMs, List.of()));
+      earlier.add(new Generation("m" + run, run, nowMs, nowMs, nowMs, nowMs, List.of()));
       nowMs += MINUTES.toMillis(1);
       kept = Generations.kept(earlier, nowMs, DAYS.toMillis(1));
     }
@@ -93,7 +93,7 @@ class GenerationsTest {
     List<Generation> hourly = new ArrayList<>();
     for (int hour = 0; hour < 10; hour++) {
       long nowMs = HOURS.toMillis(hour);
-      hourly.add(new Generation("m" + hour, hour, stoppedAtMs, nowMs, nowMs, List.of()));
+      hourly.add(new Generation("m" + hour, hour, stoppedAtMs, nowMs, nowMs, nowMs, List.of()));
     }
 
     assertThat(Generations.kept(hourly, HOURS.toMillis(10), DAYS.toMillis(1))).isEqualTo(hourly);

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class SourceSlotsTest {
   private static final List<String> NODES = List.of("a", "b");
 
-  private final SourceSlots slots = new SourceSlots();
+  private final SourceSlots slots = new SourceSlots(SourceSlots.PER_NODE);
 
   @Test
   void nodesTakeTurnsAndAFullOneIsWaitedFor() throws Exception {

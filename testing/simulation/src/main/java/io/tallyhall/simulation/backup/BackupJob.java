@@ -4,6 +4,7 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.cli.backup.Backup;
+import io.tallyhall.cli.backup.BackupRounds;
 import io.tallyhall.cli.backup.BackupSummary;
 import io.tallyhall.cli.backup.ClusterAccess;
 import io.tallyhall.cli.backup.Share;
@@ -14,6 +15,7 @@ import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.SimulatedProcess;
 import io.tallyhall.simulation.world.World;
+import io.tallyhall.simulation.world.Violation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -176,10 +178,13 @@ public final class BackupJob {
     long start = world.stamp();
     var options =
         new Backup.Options(random.scaleBetween(4 << 20, 256 << 20), salvage, start % 3 * HOUR_MS);
+    // Rounds mend a damaged file only with their next proof.
+    int rounds = salvage || !holdsABackup() ? 0 : (int) Math.max(0, start / 3 % 6 - 2);
+    String later = rounds == 0 ? "backup (later run)" : "backup (quick rounds)";
     Optional<Backup.Result> result =
         access.run(
-            salvage ? "salvage" : holdsABackup() ? "backup (later run)" : "backup",
-            nodes -> takeEachPart(nodes, options));
+            salvage ? "salvage" : holdsABackup() ? later : "backup",
+            nodes -> takeEachPart(nodes, options, rounds));
     failure = access.failure();
     folders.forEach(random.chance(0.5) ? MemoryDisk::powerCut : MemoryDisk::kill);
     folders.forEach(folder -> folder.setCapacity(Long.MAX_VALUE));
@@ -192,21 +197,36 @@ public final class BackupJob {
     return result.isPresent();
   }
 
-  /** Returns the last part's result. */
-  private Backup.Result takeEachPart(ClusterAccess nodes, Backup.Options all) throws IOException {
+  /** Returns the last part's result. With no {@code rounds} it is one proved run. */
+  private Backup.Result takeEachPart(ClusterAccess nodes, Backup.Options all, int rounds) throws IOException {
     List<Backup.Result> results = new ArrayList<>();
     for (Share share : new Share(1, folders.size()).all()) {
+      MemoryDisk folder = folders.get(share.number() - 1);
+      var options = new Backup.Options(all.bytesPerSecond(), all.salvage(), all.keepMs(), share);
+      Consumer<String> out = line -> world.trace(() -> line);
       results.add(
-          Backup.take(
-              nodes,
-              folders.get(share.number() - 1),
-              new Backup.Options(all.bytesPerSecond(), all.salvage(), all.keepMs(), share),
-              random.random().split(),
-              line -> world.trace(() -> line)));
+          rounds == 0
+              ? Backup.take(nodes, folder, options, random.random().split(), out)
+              : takeRounds(nodes, new BackupRounds(folder, options, 0, random.random().split(), out), rounds));
     }
     if (results.size() > 1) {
       world.reached("backup in parts");
     }
     return results.getLast();
+  }
+
+  /** A proof of the first round ends just before the last. */
+  private Backup.Result takeRounds(ClusterAccess nodes, BackupRounds rounds, int count)
+      throws IOException {
+    Backup.Result result = rounds.take(nodes);
+    Optional<BackupRounds.Proof> proof = rounds.dueProof();
+    for (int round = 2; round <= count; round++) {
+      long missed = round == count && proof.isPresent() ? proof.get().run(nodes) : 0;
+      if (missed > 0) {
+        throw new Violation("backup", "quick rounds have missed " + missed + " keys");
+      }
+      result = rounds.take(nodes);
+    }
+    return result;
   }
 }
