@@ -9,8 +9,6 @@ import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.records.RecordSpan;
 import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -22,6 +20,8 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies many {@link Stretches} of the keyspace at once, and then makes them the folder's newest
@@ -60,7 +60,11 @@ public final class Backup {
    * @param missedKeys how many that backup lacked, though it should have had them
    */
   record ProvedKeys(
-      List<RecordSpan> spans, List<Slice> slices, long forgottenThroughMs, long atMs, long missedKeys) {
+      List<RecordSpan> spans,
+      List<Slice> slices,
+      long forgottenThroughMs,
+      long atMs,
+      long missedKeys) {
     /** Its own slices, and what those of a later backup have beyond them. */
     List<Slice> followedBy(List<Slice> later, BackupFolder folder) throws IOException {
       List<RecordSpan> beyond =
@@ -71,7 +75,8 @@ public final class Backup {
     }
   }
 
-  private static final String ANOTHER_CLUSTER = "the folder holds a backup of another cluster; name an empty folder";
+  private static final String ANOTHER_CLUSTER =
+      "the folder holds a backup of another cluster; name an empty folder";
   private static final long BYTES_PER_SECOND_A_NODE = 250_000_000;
 
   /** Each buffers up to 16 MiB of keys. */
@@ -127,10 +132,12 @@ public final class Backup {
     BackupFolder folder = new BackupFolder(disk);
     folder.requireNoOtherFiles();
     try {
-      return new Backup(cluster, folder, options, RunKind.PROVED, random, out).takeProved(options.salvage());
+      return new Backup(cluster, folder, options, RunKind.PROVED, random, out)
+          .takeProved(options.salvage());
     } catch (DamagedException _) {
       // It needed a file whose turn had not come.
-      return new Backup(cluster, new BackupFolder(disk), options, RunKind.PROVED, random, out).takeProved(true);
+      return new Backup(cluster, new BackupFolder(disk), options, RunKind.PROVED, random, out)
+          .takeProved(true);
     }
   }
 

@@ -86,7 +86,11 @@ public final class BackupRounds {
 
   /** Throws if the folder has another use. {@code out} must be thread-safe. */
   public BackupRounds(
-      Disk disk, Backup.Options options, long proveEveryMs, RandomGenerator random, Consumer<String> out)
+      Disk disk,
+      Backup.Options options,
+      long proveEveryMs,
+      RandomGenerator random,
+      Consumer<String> out)
       throws IOException {
     this.disk = disk;
     this.options = options;
@@ -112,9 +116,8 @@ public final class BackupRounds {
     // Before the folder is listed, so that the list has the proof's files.
     ProvedKeys proved = proof == null || proof.overtaken ? null : proof.found;
     BackupFolder folder = openFolder();
-    // Format 1 has no tallies. A cluster without keys may yet take a restore, whose keys are old.
-    Optional<BackupManifest> before =
-        soundManifest(folder).filter(each -> each.format() > 1 && !each.records().isEmpty());
+    // Format 1 has no tallies.
+    Optional<BackupManifest> before = soundManifest(folder).filter(each -> each.format() > 1);
     if (before.isEmpty()) {
       return takeProved(cluster, false);
     }
@@ -124,7 +127,7 @@ public final class BackupRounds {
       newest = folder.manifest().orElseThrow();
       proof = proved == null ? proof : null;
       return result;
-    } catch (DamagedException _) {
+    } catch (DamagedException | ReplicaCopier.RestoredSince _) {
       return takeProved(cluster, true);
     } catch (Disk.FullException e) {
       // The next round deletes a finished proof's files, which may be what has filled the disk.

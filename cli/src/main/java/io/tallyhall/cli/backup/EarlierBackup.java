@@ -206,12 +206,15 @@ final class EarlierBackup {
 
   /** The records that a proof may count: no two of these slices share one. */
   List<Slice> proven(RecordSpan wanted) throws IOException {
-    return Slice.cut(sound.stream().filter(slice -> slice.span().proven()).toList(), List.of(wanted), folder);
+    return Slice.cut(
+        sound.stream().filter(slice -> slice.span().proven()).toList(), List.of(wanted), folder);
   }
 
   /** All that the sound files have of that span, to keep where the cluster no longer has it. */
   List<Slice> spare(RecordSpan wanted) throws IOException {
-    return Slice.cut(sound, List.of(wanted), folder).stream().map(slice -> slice.unproven(slice.records())).toList();
+    return Slice.cut(sound, List.of(wanted), folder).stream()
+        .map(slice -> slice.unproven(slice.records()))
+        .toList();
   }
 
   /** What damaged files had of that span, so that a restore learns what it lacks. */

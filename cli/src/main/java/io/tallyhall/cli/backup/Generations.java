@@ -19,7 +19,13 @@ final class Generations {
    * @param takenAtMs by its newest range, since one that has stopped holds {@code beganAtMs} back
    */
   record Generation(
-      String manifest, long id, long beganAtMs, long takenAtMs, long newestMs, long provedAtMs, List<String> files) {
+      String manifest,
+      long id,
+      long beganAtMs,
+      long takenAtMs,
+      long newestMs,
+      long provedAtMs,
+      List<String> files) {
     static Generation of(String name, BackupManifest manifest) {
       return new Generation(
           name,
@@ -53,8 +59,8 @@ final class Generations {
   /**
    * Of the earlier backups, oldest first: the last, and the first of each hour that reaches into
    * the {@code keepMs} before {@code nowMs}. A count alone would reach back only minutes if runs
-   * are frequent. An hour's first proved backup is preferred, since it names far fewer files than
-   * a quick round's.
+   * are frequent. An hour's first proved backup is preferred, since it names far fewer files than a
+   * quick round's.
    */
   static List<Generation> kept(List<Generation> earlier, long nowMs, long keepMs) {
     Map<Long, Generation> hourly = new HashMap<>();
@@ -63,7 +69,8 @@ final class Generations {
         hourly.merge(
             each.hour(),
             each,
-            (first, later) -> later.isProvedInItsHour() && !first.isProvedInItsHour() ? later : first);
+            (first, later) ->
+                later.isProvedInItsHour() && !first.isProvedInItsHour() ? later : first);
       }
     }
     return earlier.stream()

@@ -88,7 +88,9 @@ final class HeldBackup implements Disk, Closeable {
   /** Those that go soonest come first. */
   private static Stream<String> shortLivedFiles(BackupManifest manifest) {
     return Stream.concat(
-            manifest.parts().stream().flatMap(BackupManifest.Part::images).map(BackupManifest.Image::file),
+            manifest.parts().stream()
+                .flatMap(BackupManifest.Part::images)
+                .map(BackupManifest.Image::file),
             manifest.slices().stream().filter(slice -> slice.span().quick()).map(Slice::file))
         .distinct();
   }

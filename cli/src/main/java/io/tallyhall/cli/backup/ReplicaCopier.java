@@ -14,7 +14,8 @@ final class ReplicaCopier {
    * What the folder now has of one replica.
    *
    * @param bounds those of the image that were asked for
-   * @param records what the {@link RunKind} wants of the replica's there, in new files or earlier ones
+   * @param records what the {@link RunKind} wants of the replica's there, in new files or earlier
+   *     ones
    */
   record Copy(
       Bounds bounds,
@@ -27,6 +28,13 @@ final class ReplicaCopier {
       boolean sourceIsDamaged,
       long missedKeys) {}
 
+  /** The range has taken a restore since the folder's backup, and so has new keys of old times. */
+  static final class RestoredSince extends IOException {
+    private RestoredSince() {
+      super("the cluster has taken a restore since the last round");
+    }
+  }
+
   private interface Reading<T> {
     T read(ExportReader export, BackupReply.Opened opened) throws IOException;
   }
@@ -37,7 +45,12 @@ final class ReplicaCopier {
   private final ReadPace pace;
   private final RunKind kind;
 
-  ReplicaCopier(ClusterAccess cluster, BackupFolder folder, EarlierBackup earlier, ReadPace pace, RunKind kind) {
+  ReplicaCopier(
+      ClusterAccess cluster,
+      BackupFolder folder,
+      EarlierBackup earlier,
+      ReadPace pace,
+      RunKind kind) {
     this.cluster = cluster;
     this.folder = folder;
     this.earlier = earlier;
@@ -70,7 +83,9 @@ final class ReplicaCopier {
     try {
       BackupReply.Opened opened = cluster.call(node, open, BackupReply.Opened.class);
       return reading.read(
-          new ExportReader(cluster, folder, pace, node, open.export(), opened.timeMs(), kind == RunKind.QUICK), opened);
+          new ExportReader(
+              cluster, folder, pace, node, open.export(), opened.timeMs(), kind == RunKind.QUICK),
+          opened);
     } finally {
       try {
         cluster.call(node, new BackupRequest.Close(open.export()), BackupReply.Done.class);
@@ -87,6 +102,10 @@ final class ReplicaCopier {
   private Copy read(ExportReader export, BackupRequest.Open open, BackupReply.Opened opened)
       throws IOException {
     Bounds bounds = upTo(open.bounds(), opened.bounds());
+    if (kind != RunKind.PROVED
+        && opened.restoredAtMs() >= Math.max(1, earlier.nextSinceMs(bounds))) {
+      throw new RestoredSince();
+    }
     VerifiedRecords verified =
         opened.scans()
             ? switch (kind) {

@@ -250,7 +250,12 @@ public final class Restore {
       throws IOException {
     return BackupFolder.readBesideBackups(
         disks,
-        () -> HeldBackup.read(disks, held -> new Restore(cluster, held, share, options, out).result(List.of(), false, List.of())));
+        () ->
+            HeldBackup.read(
+                disks,
+                held ->
+                    new Restore(cluster, held, share, options, out)
+                        .result(List.of(), false, List.of())));
   }
 
   public static Result run(ClusterAccess cluster, Disk disk, Consumer<String> out)

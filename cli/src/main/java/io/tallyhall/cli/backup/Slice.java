@@ -1,23 +1,28 @@
 package io.tallyhall.cli.backup;
 
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.backup.BackupManifest.Span;
 import io.tallyhall.storage.records.RecordSpan;
 import io.tallyhall.storage.records.RecordTally;
-import io.tallyhall.api.Bounds;
-import io.tallyhall.api.Position;
 import java.io.IOException;
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** One span of one file of records. Files never change, so a run keeps or drops slices. */
 record Slice(String file, long fileBytes, Span span) {
   /** What those chunks of the file have of {@code wanted}. */
   static List<Slice> of(
-      String file, long fileBytes, List<byte[]> chunks, RecordSpan wanted, boolean proven, boolean quick) {
+      String file,
+      long fileBytes,
+      List<byte[]> chunks,
+      RecordSpan wanted,
+      boolean proven,
+      boolean quick) {
     return wanted.tally(chunks).stream()
         .map(each -> new Slice(file, fileBytes, new Span(each.span(), each.tally(), proven, quick)))
         .toList();
@@ -42,7 +47,8 @@ record Slice(String file, long fileBytes, Span span) {
       List<RecordSpan> shared = beside.stream().filter(has::overlaps).map(has::intersect).toList();
       if (all.covers(has.bounds())
           && beside.stream()
-              .allMatch(span -> span.fromMs() <= has.fromMs() && has.throughMs() <= span.throughMs())) {
+              .allMatch(
+                  span -> span.fromMs() <= has.fromMs() && has.throughMs() <= span.throughMs())) {
         within.add(slice);
       } else if (!shared.isEmpty()) {
         List<byte[]> chunks = folder.read(slice.file);

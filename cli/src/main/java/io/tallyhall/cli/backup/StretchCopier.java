@@ -227,7 +227,13 @@ final class StretchCopier {
     String node = takeSource(first, leader, turn, attempt);
     Bounds rest = new Bounds(first, stretch.last());
     var open =
-        new BackupRequest.Open(random.nextLong(), barrier.range(), rest, barrier.index(), run.copier().wantedSinceMs(rest), false);
+        new BackupRequest.Open(
+            random.nextLong(),
+            barrier.range(),
+            rest,
+            barrier.index(),
+            run.copier().wantedSinceMs(rest),
+            false);
     ReplicaCopier.Copy copy;
     try {
       copy = run.copier().copy(node, open);

@@ -5,18 +5,18 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.cli.backup.Backup;
+import io.tallyhall.cli.backup.BackupRounds;
 import io.tallyhall.cli.backup.Share;
 import io.tallyhall.server.runtime.FolderDisk;
-import io.tallyhall.cli.backup.BackupRounds;
-import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,7 +44,8 @@ public final class BackupCommands {
     @Option(
         names = "--prove-every",
         paramLabel = "SECONDS",
-        description = "With --every, compare all keys with the cluster's this often (${DEFAULT-VALUE}).")
+        description =
+            "With --every, compare all keys with the cluster's this often (${DEFAULT-VALUE}).")
     private int proveEverySeconds = 600;
 
     @Option(
@@ -119,11 +120,19 @@ public final class BackupCommands {
 
     /** Returns why it has ended. */
     private IOException keepBackingUp(
-        Api api, FolderDisk disk, Backup.Options options, Duration every, @Nullable InetSocketAddress metricsAt)
+        Api api,
+        FolderDisk disk,
+        Backup.Options options,
+        Duration every,
+        @Nullable InetSocketAddress metricsAt)
         throws IOException {
       var rounds =
           new BackupRounds(
-              disk, options, TimeUnit.SECONDS.toMillis(proveEverySeconds), new SplittableRandom(), err()::println);
+              disk,
+              options,
+              TimeUnit.SECONDS.toMillis(proveEverySeconds),
+              new SplittableRandom(),
+              err()::println);
       var metrics = new BackupMetrics(rounds);
       var cluster = new HttpClusterAccess(api, false).followingMembers();
       try (var _ = metricsAt == null ? null : metrics.serveAt(metricsAt)) {

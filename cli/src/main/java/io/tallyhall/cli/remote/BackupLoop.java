@@ -32,7 +32,9 @@ final class BackupLoop {
       long intervalMs = every.toMillis();
       try {
         afterRound.run(rounds.take(cluster));
-        rounds.dueProof().ifPresent(proof -> Thread.ofPlatform().daemon().start(() -> prove(proof)));
+        rounds
+            .dueProof()
+            .ifPresent(proof -> Thread.ofPlatform().daemon().start(() -> prove(proof)));
       } catch (IOException e) {
         if (isFinal(e)) {
           return e;
@@ -57,7 +59,8 @@ final class BackupLoop {
     try {
       long missed = proof.run(cluster);
       metrics.missedKeys.addAndGet(missed);
-      err.println("compared the keys with the cluster's in " + (cluster.millis() - startedMs) + " ms");
+      err.println(
+          "compared the keys with the cluster's in " + (cluster.millis() - startedMs) + " ms");
       if (missed > 0) {
         err.println(
             "warning: the backup lacked %d keys that it should have had. The next round adds them; please report this fault"

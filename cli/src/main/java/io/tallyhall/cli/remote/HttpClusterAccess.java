@@ -77,7 +77,9 @@ final class HttpClusterAccess implements ClusterAccess {
     return this;
   }
 
-  /** For a command that runs for long: once it knows the members, it needs no node of {@code --url}. */
+  /**
+   * For a command that runs for long: once it knows the members, it needs no node of {@code --url}.
+   */
   HttpClusterAccess followingMembers() {
     followsMembers = true;
     return this;
@@ -133,7 +135,11 @@ final class HttpClusterAccess implements ClusterAccess {
         JsonNode listing = listingAt(url);
         if (note(listing)) {
           lister = url;
-          return listing.path("nodes").valueStream().map(node -> node.path("name").asText()).toList();
+          return listing
+              .path("nodes")
+              .valueStream()
+              .map(node -> node.path("name").asText())
+              .toList();
         }
       } catch (Unavailable _) {
         // It is reported as silent once it is asked for its replicas.
@@ -146,7 +152,10 @@ final class HttpClusterAccess implements ClusterAccess {
   private JsonNode listingAt(String url) throws IOException {
     call(url, url, new BackupRequest.Inventory(), BackupReply.Inventory.class);
     return send(
-        url, url, new Call(Call.Kind.READ, "GET", "/v1/admin/nodes", Map.of(), null), SHORT_TIMEOUT);
+        url,
+        url,
+        new Call(Call.Kind.READ, "GET", "/v1/admin/nodes", Map.of(), null),
+        SHORT_TIMEOUT);
   }
 
   /** Otherwise whichever address answers first would choose what is copied or restored. */

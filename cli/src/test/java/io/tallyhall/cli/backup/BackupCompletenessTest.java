@@ -80,6 +80,7 @@ class BackupCompletenessTest extends LoadedCluster {
                         opened.nextSinceMs() + 3_000,
                         true,
                         false,
+                        0,
                         0)
                     : reply));
     runLoad(300);

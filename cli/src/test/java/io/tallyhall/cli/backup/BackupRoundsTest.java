@@ -94,7 +94,7 @@ class BackupRoundsTest extends LoadedCluster {
             (_, reply) ->
                 reply instanceof BackupReply.Opened it
                     ? new BackupReply.Opened(
-                        it.bounds(), it.timeMs(), it.nextSinceMs() + 3_000, true, false, 0)
+                        it.bounds(), it.timeMs(), it.nextSinceMs() + 3_000, true, false, 0, 0)
                     : reply));
     runLoad(300);
     source.pause(3_000);

@@ -146,7 +146,7 @@ class SalvageSourcesTest extends LoadedCluster {
             (_, reply) ->
                 reply instanceof BackupReply.Opened it && source.millis() < readableAtMs
                     ? new BackupReply.Opened(
-                        it.bounds(), it.timeMs(), it.nextSinceMs(), false, true, 0)
+                        it.bounds(), it.timeMs(), it.nextSinceMs(), false, true, 0, 0)
                     : reply);
     assertThat(Backup.take(failing, folder, SALVAGE, source.random, _ -> {}).backup().salvaged())
         .extracting(BackupSummary.Salvaged::source)
@@ -265,6 +265,7 @@ class SalvageSourcesTest extends LoadedCluster {
                         opened.nextSinceMs(),
                         false,
                         false,
+                        0,
                         0)
                     : reply);
     Backup.take(later, folder, SALVAGE, source.random, _ -> {});

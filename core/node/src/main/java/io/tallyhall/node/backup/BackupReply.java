@@ -85,9 +85,16 @@ public sealed interface BackupReply {
    * @param scans whether {@link BackupRequest.Scan} is answered: not in a salvage
    * @param lostKeys only in a salvage: the disk is damaged, so some records will be left out
    * @param mergedAt as in {@link ReplicaInfo}
+   * @param restoredAtMs when a restore brought older records; 0 if none has, and before 0.8.0
    */
   record Opened(
-      Bounds bounds, long timeMs, long nextSinceMs, boolean scans, boolean lostKeys, long mergedAt)
+      Bounds bounds,
+      long timeMs,
+      long nextSinceMs,
+      boolean scans,
+      boolean lostKeys,
+      long mergedAt,
+      long restoredAtMs)
       implements BackupReply {}
 
   /**

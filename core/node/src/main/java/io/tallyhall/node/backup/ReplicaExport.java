@@ -87,6 +87,7 @@ final class ReplicaExport {
     waiting = reply;
     StateMachine.Image image = source.freeze();
     long nextSinceMs = source.nextRecordsFromMs();
+    long restoredAtMs = source.state().restoreState().finishedAtMs();
     environment.submitContained(
         Workers.Lane.FLUSH,
         "A range cannot be backed up",
@@ -98,7 +99,13 @@ final class ReplicaExport {
           encoded = done;
           reply(
               new BackupReply.Opened(
-                  bounds, done.timeMs(), nextSinceMs, !request.salvage(), lostKeys, mergedAt));
+                  bounds,
+                  done.timeMs(),
+                  nextSinceMs,
+                  !request.salvage(),
+                  lostKeys,
+                  mergedAt,
+                  restoredAtMs));
         },
         this::failed);
   }

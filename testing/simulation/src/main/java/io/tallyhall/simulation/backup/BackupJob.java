@@ -14,8 +14,8 @@ import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.SimulatedProcess;
-import io.tallyhall.simulation.world.World;
 import io.tallyhall.simulation.world.Violation;
+import io.tallyhall.simulation.world.World;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -198,7 +198,8 @@ public final class BackupJob {
   }
 
   /** Returns the last part's result. With no {@code rounds} it is one proved run. */
-  private Backup.Result takeEachPart(ClusterAccess nodes, Backup.Options all, int rounds) throws IOException {
+  private Backup.Result takeEachPart(ClusterAccess nodes, Backup.Options all, int rounds)
+      throws IOException {
     List<Backup.Result> results = new ArrayList<>();
     for (Share share : new Share(1, folders.size()).all()) {
       MemoryDisk folder = folders.get(share.number() - 1);
@@ -207,7 +208,10 @@ public final class BackupJob {
       results.add(
           rounds == 0
               ? Backup.take(nodes, folder, options, random.random().split(), out)
-              : takeRounds(nodes, new BackupRounds(folder, options, 0, random.random().split(), out), rounds));
+              : takeRounds(
+                  nodes,
+                  new BackupRounds(folder, options, 0, random.random().split(), out),
+                  rounds));
     }
     if (results.size() > 1) {
       world.reached("backup in parts");
