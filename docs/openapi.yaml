@@ -641,6 +641,22 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/LimitAnswer" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/subjects/{subject}/members:
+    get:
+      operationId: listMembers
+      tags: [limits]
+      summary: List a subject's members, in pages
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/subject"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/page_size"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Members" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/workspaces/{workspace}/subjects/{subject}/members/{member}/usage:
     get:
       operationId: readMemberUsage
@@ -693,6 +709,30 @@ paths:
         "200":
           description: OK
           content: { application/json: { schema: { $ref: "#/components/schemas/LimitAnswer" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/overrides:
+    post:
+      operationId: setOverrides
+      tags: [limits]
+      summary: Set or end many overrides
+      description: >-
+        Each is made or refused alone. A malformed one makes the whole call `invalid`. After
+        `unknown`, some may have been made, so resend them all under the same key.
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/idempotency_key"
+        - name: Tallyhall-Ticket
+          in: header
+          description: As for one override, but a ticket has 19 digits for each of the call's subjects.
+          schema: { type: string, pattern: "^(none|([0-9]{19})+)$" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/SetOverrides" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/OverrideAnswers" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
   /v1/workspaces/{workspace}/holds:
@@ -1700,6 +1740,41 @@ components:
       required: [limit]
       properties:
         limit: { $ref: "#/components/schemas/Amount" }
+    OneOverride:
+      type: object
+      description: It has either `limit`, or `delete` as true.
+      additionalProperties: false
+      required: [subject, name]
+      properties:
+        subject: { $ref: "#/components/schemas/Text" }
+        member: { $ref: "#/components/schemas/Text" }
+        name: { $ref: "#/components/schemas/Name" }
+        limit: { $ref: "#/components/schemas/Amount" }
+        delete: { type: boolean }
+    SetOverrides:
+      type: object
+      additionalProperties: false
+      required: [overrides]
+      properties:
+        overrides:
+          type: array
+          description: They may belong to up to 250 subjects.
+          minItems: 1
+          maxItems: 1000
+          items: { $ref: "#/components/schemas/OneOverride" }
+    OverrideAnswers:
+      type: object
+      additionalProperties: false
+      required: [status, answers]
+      properties:
+        status: { enum: [ok] }
+        answers:
+          type: array
+          description: One for each override, in their order.
+          items:
+            oneOf:
+              - $ref: "#/components/schemas/LimitAnswer"
+              - $ref: "#/components/schemas/Refused"
     Grant:
       type: object
       additionalProperties: false
@@ -2171,6 +2246,29 @@ components:
       properties:
         status: { enum: [ok] }
         subjects: { type: array, items: { $ref: "#/components/schemas/SubjectUsage" } }
+        next_cursor: { $ref: "#/components/schemas/Cursor" }
+    OwnSizes:
+      type: object
+      description: The overrides of one subject or member, by limit.
+      additionalProperties: { $ref: "#/components/schemas/Amount" }
+    MemberUsage:
+      type: object
+      additionalProperties: false
+      required: [member, usage, overrides]
+      properties:
+        member:
+          type: [string, "null"]
+          description: Null if its last work or override is from before release 0.8.0, which kept no name.
+        usage: { $ref: "#/components/schemas/UsageList" }
+        overrides: { $ref: "#/components/schemas/OwnSizes" }
+    Members:
+      type: object
+      additionalProperties: false
+      required: [status, members, subject_overrides, next_cursor]
+      properties:
+        status: { enum: [ok] }
+        members: { type: array, items: { $ref: "#/components/schemas/MemberUsage" } }
+        subject_overrides: { $ref: "#/components/schemas/OwnSizes" }
         next_cursor: { $ref: "#/components/schemas/Cursor" }
     Workspaces:
       type: object

@@ -159,6 +159,11 @@ def visit_subjects(tour: Tour) -> None:
         tour.decide("lookup", "found", key=level)
         assert tour.call(f"read{level}Usage", "ok")["usage"][0]["used"] == 9
         tour.call("listSubjects", "ok", page_size=1)
+        assert len(tour.call("listMembers", "ok", page_size=1)["members"]) == (level == "Member")
+        own = {"subject": "s", "name": "daily", "limit": 9}
+        answers = tour.call("setOverrides", "ok", {"overrides": [own, own | {"member": "m"}]})
+        assert {each["status"] for each in answers["answers"]} == {"ok", "invalid"}
+        tour.call("setOverrides", "invalid", {"overrides": [own, own]})
         tour.call(f"delete{level}Limit", "ok")
         tour.call("deleteLimit", "ok")
 

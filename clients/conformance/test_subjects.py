@@ -3,6 +3,8 @@
 import json
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
+from urllib.parse import quote
 
 from cluster import Cluster, eventually
 from conftest import Driver
@@ -41,6 +43,54 @@ def test_each_subject_and_member_has_its_own_counter(client: Driver, workspace: 
     assert used_by(client, workspace, subject=ANN, member="phone") == [3]
     listed = client("subjects", workspace)["subjects"]
     assert {each["subject"]: each["usage"][0]["used"] for each in listed} == {ANN: 4, "bob": 3}
+
+
+def test_members_are_listed_with_the_overrides_that_one_call_has_set(
+    client: Driver, cluster: Cluster, workspace: str
+) -> None:
+    limit_each(client, workspace)
+    cluster.post("/v1/admin/split", workspace=workspace, ways=3)
+    keys = [{"subject": ANN, "member": f"k{i}", "name": "requests", "limit": i} for i in range(150)]
+    users = [{"subject": f"u{i}", "name": "tokens", "limit": i} for i in range(140)]
+    own = {"subject": ANN, "name": "tokens", "limit": 7}
+    made = client("override_limits", workspace, overrides=[*keys, *users, own])
+    assert [each["status"] for each in made["answers"]] == ["ok"] * 291
+    assert client("subject_usage", workspace, subject="u139")["usage"][0]["limit"] == 139
+
+    changes = [keys[0] | {"limit": None}, keys[1] | {"name": "typo"}]
+    made = client("override_limits", workspace, overrides=changes)
+    assert [each["status"] for each in made["answers"]] == ["ok", "not_found"]
+    for bad in (keys[2], keys[3] | {"limit": -1}):
+        refused = client("override_limits", workspace, overrides=[keys[2] | {"limit": 99}, bad])
+        assert refused["status"] == "invalid"
+
+    assert client("charge", workspace, subject=ANN, member=ANN, amounts={"requests": 2})["allowed"]
+    first = client("members", workspace, subject=ANN, page_size=100)
+    last = client("members", workspace, subject=ANN, page_size=100, cursor=first["next_cursor"])
+    assert (first["subject_overrides"], last["next_cursor"]) == ({"tokens": 7}, None)
+    listed = [
+        (each["member"], each["usage"][0]["used"], each["overrides"])
+        for each in first["members"] + last["members"]
+    ]
+    expected = [(f"k{i}", 0, {"requests": i}) for i in range(1, 150)] + [(ANN, 2, {})]
+    assert sorted(listed) == sorted(expected)
+
+
+def test_many_overrides_that_come_late_undo_no_later_one(cluster: Cluster, workspace: str) -> None:
+    path = f"/v1/workspaces/{quote(workspace, safe='')}"
+    each = {"limit": 3, "period": "lifetime", "per": "subject"}
+    assert cluster.ask("PUT", f"{path}/limits/each", each | {"meter": "m"})["status"] == "ok"
+    body = {"overrides": [{"subject": name, "name": "each", "limit": 5} for name in ("a", "b")]}
+
+    def send(ticket: str) -> Any:
+        headers = {"Tallyhall-Ticket": ticket}
+        return cluster.http.post(f"{path}/overrides", json=body, headers=headers).json()
+
+    ticket = send("none")["ticket"]
+    assert cluster.ask("PUT", f"{path}/subjects/b/limits/each", {"limit": 9})["status"] == "ok"
+    assert send(ticket[19:])["status"] == "invalid"
+    assert send(ticket)["status"] in ("unknown", "busy")
+    assert cluster.ask("GET", f"{path}/subjects/b/usage")["usage"][0]["limit"] == 9
 
 
 def test_a_scope_that_loses_its_hold_records_the_work_for_its_subject(

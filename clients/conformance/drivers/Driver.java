@@ -1,3 +1,5 @@
+import java.util.ArrayList;
+import io.tallyhall.client.LimitOverride;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -111,6 +113,20 @@ final class Driver {
       case "override_limit" -> {
         Long size = fields.hasNonNull("limit") ? fields.path("limit").asLong() : null;
         yield json(client.overrideLimit(workspace, party(fields), name, size));
+      }
+      case "override_limits" -> {
+        List<LimitOverride> overrides = new ArrayList<>();
+        for (JsonNode each : fields.path("overrides")) {
+          Long size = each.hasNonNull("limit") ? each.path("limit").asLong() : null;
+          overrides.add(new LimitOverride(party(each), each.path("name").asText(), size));
+        }
+        ObjectNode made = JSON.createObjectNode().put("status", "ok");
+        client.overrideLimits(workspace, overrides).forEach(each -> made.withArray("answers").add(json(each)));
+        yield made;
+      }
+      case "members" -> {
+        Position from = fields.has("cursor") ? JSON.convertValue(fields.path("cursor"), Position.class) : null;
+        yield json(client.members(workspace, fields.path("subject").asText(), from, fields.path("page_size").asInt()));
       }
       case "subject_usage" -> json(client.usage(workspace, party(fields)));
       case "subjects" -> json(client.send(new ListSubjects(workspace, Position.home(workspace), 100)));
@@ -280,6 +296,10 @@ case "grant" -> {
     } else if (answer instanceof Answer.Denied denied) {
       json.put("subject", denied.subject()).put("member", denied.member());
       json.put("retry_after_ms", denied.retryAfterMs());
+    } else if (answer instanceof Answer.Members page) {
+      ArrayNode members = json.putArray("members");
+      page.members().forEach(each -> members.addObject().put("member", each.name()).putPOJO("usage", each.usage()).putPOJO("overrides", each.overrides()));
+      json.putPOJO("subject_overrides", page.subjectOverrides()).putPOJO("next_cursor", page.next());
     } else if (answer instanceof Answer.Subjects page) {
       ArrayNode subjects = json.putArray("subjects");
       page.subjects().forEach(each -> subjects.addObject().put("subject", each.name()).putPOJO("usage", each.usage()));

@@ -123,6 +123,8 @@ for await (const line of createInterface({ input: process.stdin })) {
       return client.putLimit(workspace, name, { limit, period, replace, ...kind });
     },
     override_limit: () => client.overrideLimit(workspace, party, name, limit),
+    override_limits: () => client.overrideLimits(workspace, fields.overrides),
+    members: () => client.members(workspace, party.subject, fields.cursor, fields.page_size),
     subject_usage: () => client.subjectUsage(workspace, party),
     subjects: () => client.subjects(workspace),
     grant: () => client.grant(workspace, name, fields.amount, key, fields.expires_at),

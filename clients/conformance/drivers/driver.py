@@ -16,7 +16,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from tallyhall import AsyncClient, Client, Refused
+from tallyhall import AsyncClient, Client, Override, Refused
 
 IS_ASYNC = sys.argv[1:] == ["async"]
 
@@ -147,6 +147,8 @@ async def run(call: str, token: str, timeout_ms: int, **fields: Any) -> object:
         fields["ttl"] = fields.pop("ttl_ms") / 1000
     for name in fields.keys() & {"ended_from", "ended_before"}:
         fields[name] = datetime.fromisoformat(fields[name])
+    if "overrides" in fields:
+        fields["overrides"] = [Override(**each) for each in fields["overrides"]]
     if call == "burst":
         return await burst(client, fields["charges"])
     if call == "scope":

@@ -59,6 +59,19 @@ export interface SubjectsPage {
   next_cursor: string | null;
 }
 
+export interface MembersPage {
+  members: {
+    /** Null if its last work or override is from before release 0.8.0, which kept no name. */
+    member: string | null;
+    usage: Usage[];
+    /** Its own sizes, by limit. */
+    overrides: Amounts;
+  }[];
+  subject_overrides: Amounts;
+  /** Null on the last page. */
+  next_cursor: string | null;
+}
+
 /** What is left of a grant. */
 export interface Balance {
   key: string;
@@ -247,4 +260,6 @@ export type Refund = Keyed<{
 }>;
 export type Grant = Keyed<{ status: "granted"; amount: number; period_start: string }>;
 export type Change = Keyed<{ status: "ok" } & Limit>;
+/** Each override is made or refused alone, so look at each of the `answers`. */
+export type Changes = Keyed<{ status: "ok"; answers: Answer<{ status: "ok" } & Limit>[] }>;
 export type Check = Answer<Allowed | Denied> & { allowed: boolean; usage?: Usage[] };

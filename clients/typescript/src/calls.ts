@@ -3,6 +3,7 @@ import type {
   Answer,
   Balance,
   Change,
+  Changes,
   Check,
   Decision,
   Extension,
@@ -12,6 +13,7 @@ import type {
   HistoryRow,
   Keyed,
   Limit,
+  MembersPage,
   Plan,
   Recording,
   Refund,
@@ -31,6 +33,7 @@ import type {
   FeedOptions,
   InvoiceOptions,
   LimitOptions,
+  Override,
   Party,
   PlanLimits,
   PlanOptions,
@@ -49,6 +52,7 @@ import {
   type Fields,
   fieldsOf,
   fieldsOfEach,
+  fieldsOfOverrides,
   InvalidArgument,
   newKey,
   pathOfParty,
@@ -208,6 +212,21 @@ export class Calls {
     }));
   }
 
+  /** A page of a subject's members that have usage or an override. */
+  members(
+    workspace: string,
+    subject: string,
+    cursor?: string,
+    pageSize?: number,
+  ): Promise<Ok<MembersPage>> {
+    return this.#ask(() => ({
+      op: "members",
+      method: "GET",
+      segments: segmentsOf(workspace, ...pathOfParty({ subject }), "members"),
+      query: fieldsOf({ subject, cursor, pageSize }, ["subject", "cursor", "pageSize"]),
+    }));
+  }
+
   /** The figures of every period that ends in that window, also of deleted limits. */
   invoice(
     workspace: string,
@@ -300,6 +319,21 @@ export class Calls {
       segments: segmentsOf(workspace, ...pathOfParty(party), "limits", name),
       query: fieldsOf(party, PARTY),
       body: limit === null ? undefined : fieldsOf({ limit }, ["limit"]),
+      changeKey: changeKeyOf(key),
+    }));
+  }
+
+  /** Sets or ends up to 1,000 overrides of up to 250 subjects. */
+  overrideLimits(
+    workspace: string,
+    overrides: readonly Override[],
+    key: string = crypto.randomUUID(),
+  ): Promise<Changes> {
+    return this.#askWithKey(key, () => ({
+      op: "overrideLimits",
+      method: "POST",
+      segments: segmentsOf(workspace, "overrides"),
+      body: { overrides: fieldsOfOverrides(overrides) },
       changeKey: changeKeyOf(key),
     }));
   }

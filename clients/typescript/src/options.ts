@@ -39,6 +39,12 @@ export interface Party {
   member?: string;
 }
 
+/** One subject's or member's own size of a limit. A `limit` of null ends the override. */
+export interface Override extends Party {
+  name: string;
+  limit: number | null;
+}
+
 export interface CheckOptions extends DecisionOptions, Partial<Party> {}
 
 export interface CommitOptions extends DecisionOptions {

@@ -91,6 +91,8 @@ const STATUSES_BY_OP: Record<Op, Status[]> = {
   history: ["ok", "not_found"],
   subjects: ["ok", "not_found"],
   overrideLimit: ["ok", "conflict", "not_found"],
+  members: ["ok", "not_found"],
+  overrideLimits: ["ok", "conflict", "not_found"],
   grants: ["ok", "not_found"],
   takeBack: ["taken_back", "not_found"],
   plans: ["ok"],
@@ -180,7 +182,7 @@ function isAnswer(body: Body, code: number, call: Call): body is Body & AnyAnswe
   const [codes, fields]: [number[], string[]] = SHAPES[status];
   const list = call.op === "feed" ? "rows" : call.op;
   const isList = call.method === "GET" && call.op !== "plan" && call.op !== "workspace";
-  const result = isList ? list : "version";
+  const result = isList ? list : call.op === "overrideLimits" ? "answers" : "version";
   const has = (field: string) => field in body || (field === "limit" && body.suspended === true);
   return (
     // Some gateways pass every body on under 200.

@@ -3,7 +3,7 @@
  * are checked here. The node checks the values.
  */
 
-import type { Party } from "./options.js";
+import type { Override, Party } from "./options.js";
 
 export type Decide =
   | "charge"
@@ -29,7 +29,9 @@ export type Op =
   | "plans"
   | "workspace"
   | "overrideLimit"
+  | "overrideLimits"
   | "subjects"
+  | "members"
   | "feed"
   | "history";
 export type Fields = Record<string, unknown>;
@@ -159,6 +161,18 @@ export function fieldsOfEach(given: object, names: readonly Argument[]): Fields 
   }
   const entries = Object.entries(flatten(given));
   return Object.fromEntries(entries.map(([name, each]) => [name, fieldsOf(each, names)]));
+}
+
+/** The items of a call that sets or ends many overrides. */
+export function fieldsOfOverrides(given: readonly Override[]): Fields[] {
+  if (!Array.isArray(given) || !given.every(isRecord)) {
+    refuse(`overrides must be an array of objects, not ${show(given)}`);
+  }
+  return given.map((each) => {
+    const { limit, ...whose } = flatten(each) as Fields;
+    const size = limit === null ? { delete: true } : fieldsOf({ limit }, ["limit"]);
+    return fieldsOf(whose, ["subject", "member", "name"], size);
+  });
 }
 
 /** Refuses a segment that would change which endpoint the URL means. */

@@ -90,6 +90,28 @@ class SubjectUsage:
 
 
 @dataclass(frozen=True)
+class MemberUsage:
+    """One member's figures for the current periods, and its own sizes by limit.
+
+    `member` is None if its last work or override is from before release 0.8.0, which kept no name.
+    """
+
+    member: str | None
+    usage: list[Usage]
+    overrides: Amounts
+
+
+@dataclass(frozen=True)
+class Override:
+    """One subject's or member's own size of a limit. A `limit` of None ends the override."""
+
+    name: str
+    limit: int | None
+    subject: str
+    member: str | None = None
+
+
+@dataclass(frozen=True)
 class Balance:
     """What is `left` of a grant. One that never expires has no `expires_at`."""
 
@@ -191,6 +213,9 @@ class Answer:
     subject: str | None = None
     member: str | None = None
     subjects: list[SubjectUsage] | None = None
+    members: list[MemberUsage] | None = None
+    subject_overrides: Amounts | None = None
+    answers: list["Answer"] | None = None
     grants: list[Balance] | None = None
     plans: list[Plan] | None = None
     settings: WorkspaceSettings | None = None
@@ -263,6 +288,7 @@ class Unbilled(Exception):
 _LISTS = {
     "usage": Usage,
     "subjects": SubjectUsage,
+    "members": MemberUsage,
     "limits": Limit,
     "grants": Balance,
     "rows": FeedRow,
@@ -288,6 +314,8 @@ def check_amounts(name: str, amounts: Amounts) -> None:
 def parse_answer(body: dict[str, Any], key: str | None) -> Answer:
     if "plans" in body or "applying" in body:
         return Answer("ok", key, plans=[_read_plan(each) for each in body.get("plans", [body])])
+    if "answers" in body:
+        return Answer("ok", key, answers=[parse_answer(each, key) for each in body["answers"]])
     if "plan" in body:
         settings = WorkspaceSettings(**_read_fields(WorkspaceSettings, body, {}))
         return Answer("ok", key, settings=settings)

@@ -68,7 +68,7 @@ class Call:
 
     @property
     def is_change(self) -> bool:
-        return self.method in ("PUT", "DELETE")
+        return self.method in ("PUT", "DELETE") or self.op == "override_limits"
 
     @property
     def is_read(self) -> bool:

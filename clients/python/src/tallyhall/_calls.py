@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Any, Generic, Literal, TypeVar
 
-from tallyhall._answers import Amounts, Labels, Per, Period
+from tallyhall._answers import Amounts, Labels, Override, Per, Period
 from tallyhall._call import Call, PlanCall
 
 Result = TypeVar("Result")
@@ -197,6 +197,19 @@ class Calls(ABC, Generic[Result]):
         query = _without_none(cursor=cursor, page_size=page_size)
         return self._run(Call("subjects", "GET", (workspace, "subjects"), query=query))
 
+    def members(
+        self,
+        workspace: str,
+        subject: str,
+        cursor: str | None = None,
+        *,
+        page_size: int | None = None,
+    ) -> Result:
+        """A page of a subject's `members`, its own `subject_overrides`, and the `next_cursor`."""
+        path, query = _party_path(workspace, subject, None)
+        query |= _without_none(cursor=cursor, page_size=page_size)
+        return self._run(Call("members", "GET", (*path, "members"), query=query))
+
     def invoice(
         self,
         workspace: str,
@@ -300,6 +313,17 @@ class Calls(ABC, Generic[Result]):
         path, key = (*path, "limits", name), _key_or_new(key)
         method, body = ("DELETE", None) if limit is None else ("PUT", {"limit": limit})
         return self._run(Call("override_limit", method, path, body, query, key))
+
+    def override_limits(
+        self, workspace: str, overrides: Sequence[Override], *, key: str | None = None
+    ) -> Result:
+        """Sets or ends up to 1,000 overrides of up to 250 subjects.
+
+        Each is made or refused alone, so look at each of the `answers`.
+        """
+        items = [_without_none(**vars(each), delete=each.limit is None) for each in overrides]
+        path, body = (workspace, "overrides"), {"overrides": items}
+        return self._run(Call("override_limits", "POST", path, body, None, _key_or_new(key)))
 
     def grants(self, workspace: str, name: str) -> Result:
         """The limit's `grants` that have something left."""

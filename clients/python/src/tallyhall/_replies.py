@@ -60,6 +60,7 @@ _STATUSES_BY_OP = {
     "feed": {"ok", "conflict"},
     "history": {"ok", "not_found"},
     "subjects": {"ok", "not_found"},
+    "members": {"ok", "not_found"},
     "grants": {"ok", "not_found"},
     "take_back": {"taken_back", "not_found"},
     "plans": {"ok"},
@@ -67,6 +68,7 @@ _STATUSES_BY_OP = {
     "workspace": {"ok", "conflict", "not_found"},
     "put_limit": {"ok", "conflict"},
     "override_limit": {"ok", "conflict", "not_found"},
+    "override_limits": {"ok", "conflict", "not_found"},
     "delete_limit": {"ok", "conflict", "not_found"},
 }
 REFUSALS_UNREAD = ("moving", "busy", "unknown", "invalid", "unauthorized", "forbidden")
@@ -76,6 +78,7 @@ _RESULT_FIELDS = {
     "put_limit": "version",
     "delete_limit": "version",
     "override_limit": "version",
+    "override_limits": "answers",
     "plan": "applying",
     "workspace": "plan",
     "feed": "rows",

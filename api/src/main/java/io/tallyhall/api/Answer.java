@@ -426,6 +426,16 @@ public sealed interface Answer {
   record Subjects(List<Subject> subjects, @Nullable Position next) implements Ok {}
 
   /**
+   * @param name null if its last work or override is from before release 0.8.0, which kept no name
+   * @param overrides its own sizes, by limit
+   */
+  record Member(@Nullable String name, List<LimitUsage> usage, Map<String, Long> overrides) {}
+
+  /** A page, possibly empty, with the subject's own overrides; {@code next} is null at the end. */
+  record Members(List<Member> members, Map<String, Long> subjectOverrides, @Nullable Position next)
+      implements Ok {}
+
+  /**
    * The request goes on at another range, and has charged nothing so far. Only a router sees this.
    */
   record Onward(long offset) implements Ok {}

@@ -84,6 +84,11 @@ public final class Party {
     return subject;
   }
 
+  /** The name of its subject or else of its member, likewise. */
+  public byte[] nameBytes(Per level) {
+    return level == Per.MEMBER ? member : subject;
+  }
+
   /** The narrowest level that it names. */
   public Per level() {
     if (isNone()) {

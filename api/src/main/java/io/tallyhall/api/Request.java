@@ -467,7 +467,7 @@ public sealed interface Request {
   sealed interface LineItemRead extends Request permits ReadFeed, ReadHistory {}
 
   /** A read of subjects' counters, which goes to the range that has them. */
-  sealed interface SubjectRead extends OnWorkspace permits ReadSubject, ListSubjects {}
+  sealed interface SubjectRead extends OnWorkspace permits ReadSubject, ListSubjects, ListMembers {}
 
   /** A read of plans, or of a workspace's own settings. */
   sealed interface CustomerRead extends OnWorkspace permits ReadWorkspace, ReadPlans {}

@@ -1,5 +1,6 @@
 package io.tallyhall.wire;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
@@ -11,7 +12,14 @@ import org.jspecify.annotations.Nullable;
 /** A request as a tag and its fields, which its {@link FeatureCodec} knows. */
 public final class RequestCodec {
   /** Begins the refusal of an unknown request, in every release. Callers look for it. */
+  private static final String UNKNOWN = "no request has the tag ";
+
   private RequestCodec() {}
+
+  /** Whether a node of an earlier release has refused a request that it does not know. */
+  public static boolean isUnknownRequest(Answer answer) {
+    return answer instanceof Answer.Refused refused && refused.message().contains(UNKNOWN);
+  }
 
   public static void write(Request request, ByteWriter out) {
     for (FeatureCodec codec : Features.CODECS) {
@@ -35,7 +43,7 @@ public final class RequestCodec {
         return request;
       }
     }
-    throw new MalformedException("no request has the tag " + tag);
+    throw new MalformedException(UNKNOWN + tag);
   }
 
   /** Reads only the tag. If it is a decision's, the workspace comes next. */

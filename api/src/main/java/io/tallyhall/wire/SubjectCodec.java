@@ -1,5 +1,10 @@
 package io.tallyhall.wire;
 
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.Party;
@@ -19,9 +24,11 @@ final class SubjectCodec implements FeatureCodec {
   private static final int LIST_SUBJECTS = 35;
   private static final int SET_OVERRIDE = 36;
   private static final int TAKE_TICKET = 37;
+  private static final int LIST_MEMBERS = 202;
 
-  // The tag of an answer.
+  // The tags of answers.
   private static final int SUBJECTS = 27;
+  private static final int MEMBERS = 202;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
@@ -30,6 +37,10 @@ final class SubjectCodec implements FeatureCodec {
       out.optional(r.atMs(), Fields::writeNumber);
     } else if (request instanceof ListSubjects r) {
       r.position().write(out.u8(LIST_SUBJECTS).string(r.workspace()));
+      out.varint(r.max());
+    } else if (request instanceof ListMembers r) {
+      r.subject().write(out.u8(LIST_MEMBERS).string(r.workspace()));
+      r.position().write(out);
       out.varint(r.max());
     } else if (request instanceof SetOverride r) {
       r.party().write(out.u8(SET_OVERRIDE).string(r.workspace()));
@@ -50,6 +61,9 @@ final class SubjectCodec implements FeatureCodec {
           new ReadSubject(Fields.readText(in), Party.read(in), in.optional(ByteReader::varint));
       case LIST_SUBJECTS ->
           new ListSubjects(Fields.readText(in), Position.read(in), in.upTo(Integer.MAX_VALUE));
+      case LIST_MEMBERS ->
+          new ListMembers(
+              Fields.readText(in), Party.read(in), Position.read(in), in.upTo(Integer.MAX_VALUE));
       case SET_OVERRIDE ->
           new SetOverride(
               Fields.readText(in),
@@ -66,31 +80,63 @@ final class SubjectCodec implements FeatureCodec {
 
   @Override
   public boolean write(Answer answer, int version, ByteWriter out) {
-    if (!(answer instanceof Answer.Subjects page)) {
+    if (answer instanceof Answer.Subjects page) {
+      out.u8(SUBJECTS).list(page.subjects(), (it, to) -> write(it.usage(), to.string(it.name())));
+      out.optional(page.next(), Position::write);
+    } else if (answer instanceof Answer.Members page) {
+      out.u8(MEMBERS).list(page.members(), SubjectCodec::writeMember);
+      writeOverrides(page.subjectOverrides(), out);
+      out.optional(page.next(), Position::write);
+    } else {
       return false;
     }
-    out.u8(SUBJECTS)
-        .list(
-            page.subjects(),
-            (subject, to) ->
-                AnswerCodec.write(new Answer.Usage(subject.usage()), to.string(subject.name())));
-    out.optional(page.next(), Position::write);
     return true;
+  }
+
+  private static void write(List<LimitUsage> usage, ByteWriter out) {
+    AnswerCodec.write(new Answer.Usage(usage), out);
+  }
+
+  private static void writeMember(Answer.Member member, ByteWriter out) {
+    out.optional(member.name(), (name, to) -> to.string(name));
+    write(member.usage(), out);
+    writeOverrides(member.overrides(), out);
+  }
+
+  private static void writeOverrides(Map<String, Long> sizes, ByteWriter out) {
+    out.list(List.copyOf(sizes.entrySet()), (it, to) -> to.string(it.getKey()).varint(it.getValue()));
   }
 
   @Override
   public @Nullable Answer readAnswer(int tag, ByteReader in) {
-    return tag == SUBJECTS
-        ? new Answer.Subjects(in.list(SubjectCodec::readSubject), in.optional(Position::read))
-        : null;
+    return switch (tag) {
+      case SUBJECTS ->
+          new Answer.Subjects(
+              in.list(each -> new Answer.Subject(each.string(), readUsage(each))),
+              in.optional(Position::read));
+      case MEMBERS ->
+          new Answer.Members(
+              in.list(SubjectCodec::readMember), readOverrides(in), in.optional(Position::read));
+      default -> null;
+    };
   }
 
-  private static Answer.Subject readSubject(ByteReader in) {
-    String name = in.string();
+  private static Answer.Member readMember(ByteReader in) {
+    return new Answer.Member(in.optional(ByteReader::string), readUsage(in), readOverrides(in));
+  }
+
+  private static Map<String, Long> readOverrides(ByteReader in) {
+    Map<String, Long> sizes = new TreeMap<>();
+    in.list(each -> Map.entry(each.string(), each.varint()))
+        .forEach(it -> sizes.put(it.getKey(), it.getValue()));
+    return sizes;
+  }
+
+  private static List<LimitUsage> readUsage(ByteReader in) {
     Answer.Usage usage = LimitCodec.readUsage(in.u8(), in);
     if (usage == null) {
-      throw new MalformedException("a subject comes with its usage");
+      throw new MalformedException("a subject or member comes with its usage");
     }
-    return new Answer.Subject(name, usage.limits());
+    return usage.limits();
   }
 }

@@ -3,6 +3,7 @@ package io.tallyhall.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
@@ -149,7 +150,8 @@ class FramesTest {
               null,
               8),
           new Request.PutLimit("w", "open", LimitSpec.of("t", PeriodKind.CONCURRENT), 5, null, 8),
-          new Request.TakeBack("w", "monthly", "k"));
+          new Request.TakeBack("w", "monthly", "k"),
+          new ListMembers("w", Party.of("sö"), 10));
 
   private static final List<Answer> ANSWERS =
       List.of(
@@ -242,7 +244,13 @@ class FramesTest {
                       0,
                       new Window(90, 7, new Window(70, 8, Window.EMPTY)),
                       false))),
-          new Answer.TakenBack(3, true));
+          new Answer.TakenBack(3, true),
+          new Answer.Members(
+              List.of(
+                  new Answer.Member("m", List.of(), Map.of("a", 5L)),
+                  new Answer.Member(null, List.of(), Map.of())),
+              Map.of("b", 6L),
+              POSITION));
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>

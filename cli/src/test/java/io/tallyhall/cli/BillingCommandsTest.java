@@ -63,6 +63,27 @@ class BillingCommandsTest {
   }
 
   @Test
+  void overridesAreImportedFromAWholeFileOrNotAtAll() throws IOException {
+    run("limits set keys each 10 --period lifetime --per member").ok();
+    StringBuilder rows = new StringBuilder("subject,member,name,limit\n");
+    for (int i = 0; i < 300; i++) {
+      rows.append("team%d,key%d,each,%d\n".formatted(i % 260, i, i));
+    }
+    for (String bad : List.of("ann,a,each,", "ann,a,typo,1", "ann,,each,1", "team0,key0,each,1")) {
+      assertThat(run("subjects import keys " + file(rows + bad)).err())
+          .contains("nothing was imported", "line 302");
+    }
+    assertThat(run("subjects members keys team1 --json").json().path("members")).isEmpty();
+
+    assertThat(run("subjects import keys " + file(rows.toString())).ok()).contains("300");
+    run("subjects import keys " + file("subject,member,name,limit\nteam1,key1,each,unset")).ok();
+    run("record keys a each=8 --subject team1 --member key1").ok();
+    assertThat(run("subjects members keys team1").ok())
+        .containsPattern("key261 +each +each +261 +261 +0 ")
+        .containsPattern("key1 +each +each +10 +(- +)?8 ");
+  }
+
+  @Test
   void slidingAndConcurrentLimitsAreSetAndRead() {
     assertThat(run("limits set rated rate 5 --period hour --every 5 --sliding").ok())
         .containsPattern("hour +5 +yes");

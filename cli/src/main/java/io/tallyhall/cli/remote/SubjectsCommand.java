@@ -23,11 +23,17 @@ import picocli.CommandLine.Parameters;
     description = "Shows subjects' usage, and gives a subject its own size of a limit.",
     subcommands = {
       SubjectsCommand.ListAll.class,
+      SubjectsCommand.ListMembers.class,
       SubjectsCommand.ShowUsage.class,
       SubjectsCommand.SetSize.class,
-      SubjectsCommand.UnsetSize.class
+      SubjectsCommand.UnsetSize.class,
+      ImportOverrides.class
     })
 public final class SubjectsCommand {
+  private static String subjectPath(String workspace, Party party) {
+    return Api.workspacePath(workspace) + "/subjects/" + Api.encode(requireNonNull(party.subject()));
+  }
+
   abstract static class OnSubject extends RemoteCommand {
     @Parameters(index = "0", paramLabel = "WORKSPACE")
     String workspace = "";
@@ -42,10 +48,7 @@ public final class SubjectsCommand {
     @Nullable String member;
 
     String path() {
-      String path =
-          Api.workspacePath(workspace)
-              + "/subjects/"
-              + Api.encode(requireNonNull(Party.of(subject, member).subject()));
+      String path = subjectPath(workspace, Party.of(subject, member));
       return member == null ? path : path + "/members/" + Api.encode(member);
     }
   }
@@ -104,6 +107,49 @@ public final class SubjectsCommand {
     @Override
     void show(JsonNode answer, PrintWriter out) {
       WorkspaceCommands.printUsage(answer.path("usage"), out);
+    }
+  }
+
+  @Command(
+      name = "members",
+      description = "Lists a subject's members that have recent usage or an override.")
+  static final class ListMembers extends RemoteCommand {
+    @Parameters(index = "0", paramLabel = "WORKSPACE")
+    String workspace = "";
+
+    @Parameters(index = "1", paramLabel = "SUBJECT")
+    String subject = "";
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      ObjectNode whole = Api.body();
+      List<JsonNode> members =
+          api.getAll(
+              subjectPath(workspace, Party.of(subject)) + "/members",
+              "members",
+              page -> whole.set("subject_overrides", page.path("subject_overrides")));
+      return whole.set("members", Api.JSON.valueToTree(members));
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      List<JsonNode> rows = new ArrayList<>();
+      long unnamed = 0;
+      for (JsonNode member : answer.path("members")) {
+        unnamed += member.hasNonNull("member") ? 0 : 1;
+        for (JsonNode row : member.path("usage")) {
+          rows.add(
+              ((ObjectNode) row)
+                  .<ObjectNode>set("member", member.path("member"))
+                  .set("override", member.path("overrides").get(row.path("name").asText())));
+        }
+      }
+      WorkspaceCommands.printUsage(rows, out);
+      if (unnamed > 0) {
+        out.printf(
+            "members without a name: %s. Releases before 0.8.0 kept none; each gets its name with its next work or override.%n",
+            TextTable.grouped(unnamed));
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tallyhall.cli.backup;
 
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedPage;
@@ -67,7 +68,7 @@ final class CustomerView {
     // One whose only calls were denied is in no log, and gets the default plan again.
     cluster.ask(
         Decide.charge(customer.workspace, "back", Amounts.of(RandomCustomer.METER, 0))
-            .by(RandomCustomer.SUBJECTS.getFirst()));
+            .by(customer.parties().getFirst()));
     String workspace = customer.workspace;
     Map<String, Object> seen = readBills(customer, fromMs, throughMs, List.of());
     seen.put("settings", cluster.ask(new ReadWorkspace(workspace, true)));
@@ -78,6 +79,12 @@ final class CustomerView {
                 instanceof Answer.Holds page;
         next = page.next()) {
       page.holds().forEach(hold -> seen.put("hold " + hold, "open"));
+    }
+    if (cluster.ask(new ListMembers(workspace, Party.of("ann"), 10)) instanceof Answer.Members page) {
+      seen.put("overrides of ann", page.subjectOverrides());
+      page.members().stream()
+          .filter(it -> !it.overrides().isEmpty() || it.usage().stream().anyMatch(row -> row.used() > 0))
+          .forEach(it -> seen.put("member " + it.name(), List.of(it.usage().stream().map(LimitUsage::used).toList(), it.overrides())));
     }
     Map<String, Long> history = new TreeMap<>();
     var read = new ReadHistory(workspace, ReadHistory.Step.HOUR, List.of("model"));
@@ -131,7 +138,7 @@ final class CustomerView {
         instants.stream().map(at -> new Request.ReadUsage(workspace, at, true)),
         doubts,
         seen);
-    for (Party subject : RandomCustomer.SUBJECTS) {
+    for (Party subject : customer.parties()) {
       addUsage(
           customer,
           subject,

@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
 final class RandomCustomer extends RandomWorkspace {
   static final String METER = "t";
   static final List<String> NAMES = List.of("main", "extra");
-  static final List<Party> SUBJECTS = List.of(Party.of("ann", null), Party.of("bob", null));
+  private static final List<Party> SUBJECTS = List.of(Party.of("ann"), Party.of("bob"));
+  private static final List<Party> MEMBERS = List.of(Party.of("ann", "phone"), Party.of("ann", "desk"));
   static final long LONGEST_HOLD_MS = 90_000;
   static final long CLOCK_ERROR_MS = 50;
 
@@ -378,7 +379,7 @@ final class RandomCustomer extends RandomWorkspace {
             ? pick(PLANS).limits().getFirst().spec()
             : pick(
                 hourly.withSliding(true),
-                hourly.withPer(Per.SUBJECT).withAlertAt(30, 60),
+                hourly.withPer(parties().getFirst().level()).withAlertAt(30, 60),
                 LimitSpec.of(METER, PeriodKind.LIFETIME).withAlertAt(10).withAlertBelow(700));
     Request.OnWorkspace change =
         random.nextInt(6) == 0
@@ -392,7 +393,7 @@ final class RandomCustomer extends RandomWorkspace {
     String name = NAMES.getLast();
     long size = pick(50L, 400L, 2_000L);
     var override =
-        new SetOverride(workspace, pick(SUBJECTS), name, random.nextInt(4) == 0 ? null : size, 0)
+        new SetOverride(workspace, pick(parties()), name, random.nextInt(4) == 0 ? null : size, 0)
             .withKey(newKey());
     if (random.nextBoolean() && ask(override) instanceof Answer.Limit) {
       overrides.add(override);
@@ -400,7 +401,7 @@ final class RandomCustomer extends RandomWorkspace {
     } else {
       LimitSpec spec =
           LimitSpec.of(METER, PeriodKind.HOUR)
-              .withPer(Per.SUBJECT)
+              .withPer(parties().getFirst().level())
               .withSoft(habits.size() % 2 == 0);
       changeLimit(name, new Request.PutLimit(workspace, name, spec, size, null, 0).replacing());
     }
@@ -463,8 +464,13 @@ final class RandomCustomer extends RandomWorkspace {
         : List.of();
   }
 
+  /** A third of the customers limit members in place of subjects. */
+  List<Party> parties() {
+    return workspace.hashCode() % 3 == 0 ? MEMBERS : SUBJECTS;
+  }
+
   private Decide attributed(Decide call) {
-    return call.by(pick(SUBJECTS)).labelled(Labels.of("model", pick("small", "large")));
+    return call.by(pick(parties())).labelled(Labels.of("model", pick("small", "large")));
   }
 
   private Answer ask(Request request) {

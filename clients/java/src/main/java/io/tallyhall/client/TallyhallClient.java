@@ -3,6 +3,9 @@ package io.tallyhall.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
@@ -62,6 +65,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Futures complete on the client's one thread, so what is chained to them must not block.
  */
 public final class TallyhallClient implements AutoCloseable {
+  private static final int OVERRIDES_AT_ONCE = 128;
+
   /** How long a charge or reservation in doubt is resent finish-only, after its timeout. */
   private static final long MAX_FINISH_MS = 2_000;
 
@@ -419,8 +424,32 @@ public final class TallyhallClient implements AutoCloseable {
 
   /** Gives one subject or member its own size of a limit. Null returns it to the limit's size. */
   public Answer overrideLimit(String workspace, Party party, String name, @Nullable Long size) {
-    return send(
-        new SetOverride(workspace, party, name, size, ThreadLocalRandom.current().nextLong()));
+    return send(new LimitOverride(party, name, size).requestIn(workspace));
+  }
+
+  /**
+   * Sets or ends many overrides at once. Each is made alone, and has its answer at its own index.
+   *
+   * @throws InvalidRequestException with nothing sent, if one is malformed or repeats another
+   */
+  public List<Answer> overrideLimits(String workspace, List<LimitOverride> overrides) {
+    checkMayBlock();
+    List<SetOverride> requests = overrides.stream().map(it -> it.requestIn(workspace)).toList();
+    Rules.check(
+        requests.stream().map(it -> List.of(it.party(), it.name())).distinct().count()
+            == requests.size(),
+        "two overrides have the same subject, member and name");
+    List<Answer> answers = new ArrayList<>();
+    for (int from = 0; from < requests.size(); from += OVERRIDES_AT_ONCE) {
+      requests.stream().skip(from).limit(OVERRIDES_AT_ONCE).map(this::sendAsync).toList().forEach(it -> answers.add(await(() -> it)));
+    }
+    return answers;
+  }
+
+  /** The {@link Answer.Members} of a subject, from a page's {@code next} or else from the start. */
+  public Answer members(String workspace, String subject, @Nullable Position from, int pageSize) {
+    var first = new ListMembers(workspace, Party.of(subject), pageSize);
+    return send(from == null ? first : first.from(from));
   }
 
   /** The {@link Answer.Usage} of one subject or member. */

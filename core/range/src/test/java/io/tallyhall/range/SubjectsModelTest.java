@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
@@ -45,6 +46,10 @@ class SubjectsModelTest {
 
     long size() {
       return requireNonNullElse(override, sizes[level.ordinal()]);
+    }
+
+    Map<String, Long> overrides() {
+      return override == null ? Map.of() : Map.of(requireNonNull(NAMES.get(level)), override);
     }
 
     boolean fits(long amount) {
@@ -89,6 +94,7 @@ class SubjectsModelTest {
               : SubjectKey.of(random.nextInt(4) == 0 ? Party.of("u0") : party, "k" + step);
       act(party, key, random.nextInt(12));
       rig.settle();
+      compareMembersOf(party.upTo(Per.SUBJECT), 1 + step % 2);
       counters.forEach(this::compare);
     }
     rig.assertSound();
@@ -217,6 +223,35 @@ class SubjectsModelTest {
         .as("%s", party)
         .containsExactly(
             Math.max(model.size(), model.used + model.held), model.used, model.held, model.overage);
+  }
+
+  /** A member with nothing to show need not be listed. */
+  private void compareMembersOf(Party subject, int pageSize) {
+    Map<Party, List<Object>> expected = new HashMap<>();
+    Map<Party, List<Object>> listed = new HashMap<>();
+    for (ListMembers list = new ListMembers(Rig.SHOP, subject, pageSize); list != null; ) {
+      var page = (Answer.Members) rig.ask(list);
+      assertThat(page.subjectOverrides()).isEqualTo(counter(subject).overrides());
+      assertThat(page.members()).hasSizeLessThanOrEqualTo(pageSize);
+      for (Answer.Member member : page.members()) {
+        Party party = Party.of(subject.subject(), requireNonNull(member.name()));
+        LimitUsage row = member.usage().getFirst();
+        List<Object> figures = List.of(row.used(), row.held(), row.overage(), member.overrides());
+        assertThat(listed.put(party, figures)).isNull();
+      }
+      list = page.next() == null ? null : list.from(page.next());
+    }
+    counters.forEach(
+        (party, it) -> {
+          it.work(0, 0);
+          boolean isBlank = it.used + it.held + it.overage == 0 && it.override == null;
+          if (it.level == Per.MEMBER
+              && party.upTo(Per.SUBJECT).equals(subject)
+              && (!isBlank || listed.containsKey(party))) {
+            expected.put(party, List.of(it.used, it.held, it.overage, it.overrides()));
+          }
+        });
+    assertThat(listed).isEqualTo(expected);
   }
 
   private void put(Per level, long size) {

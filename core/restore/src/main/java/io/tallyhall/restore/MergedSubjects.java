@@ -319,6 +319,8 @@ final class MergedSubjects {
 
   private SubjectRow rowOf(Party party, Limit limit) {
     SubjectRow empty = SubjectRow.empty(hash, 0, party, limit.spec().per());
-    return rows.computeIfAbsent(empty.position(), _ -> empty);
+    SubjectRow row = rows.computeIfAbsent(empty.position(), _ -> empty);
+    row.nameAfter(party);
+    return row;
   }
 }

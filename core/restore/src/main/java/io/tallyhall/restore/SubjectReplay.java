@@ -79,7 +79,7 @@ final class SubjectReplay {
 
   final List<Overriding> overrides = new ArrayList<>();
 
-  /** As its bills name it, since a member's row does not. */
+  /** As its bills name it, since a member's row lacks its subject. */
   Party party = Party.NONE;
 
   SubjectReplay(String workspace, LimitHistory history) {

@@ -163,6 +163,11 @@ final class AnswerJson {
         objects("subjects", page.subjects(), this::subject);
         cursor(page.next());
       }
+      case Answer.Members page -> {
+        objects("members", page.members(), this::member);
+        overrides("subject_overrides", page.subjectOverrides());
+        cursor(page.next());
+      }
       case Answer.Workspaces page -> {
         json.writeFieldName("workspaces");
         json.writeArray(page.names().toArray(String[]::new), 0, page.names().size());
@@ -215,6 +220,20 @@ final class AnswerJson {
   private void subject(Answer.Subject subject) throws IOException {
     json.writeStringField("subject", subject.name());
     objects("usage", subject.usage(), this::usage);
+  }
+
+  private void member(Answer.Member member) throws IOException {
+    json.writeStringField("member", member.name());
+    objects("usage", member.usage(), this::usage);
+    overrides("overrides", member.overrides());
+  }
+
+  private void overrides(String field, Map<String, Long> sizes) throws IOException {
+    json.writeObjectFieldStart(field);
+    for (Map.Entry<String, Long> size : sizes.entrySet()) {
+      json.writeNumberField(size.getKey(), size.getValue());
+    }
+    json.writeEndObject();
   }
 
   void party(@Nullable String subject, @Nullable String member) throws IOException {

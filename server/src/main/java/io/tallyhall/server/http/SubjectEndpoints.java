@@ -1,5 +1,8 @@
 package io.tallyhall.server.http;
 
+import io.tallyhall.wire.RequestCodec;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.Party;
@@ -18,6 +21,9 @@ final class SubjectEndpoints {
 
   static void addTo(Routes routes) {
     routes.add("GET " + SUBJECTS + "?cursor&page_size", SubjectEndpoints::list);
+    routes.add(
+        "GET " + SUBJECTS + "/{subject}/members?cursor&page_size", SubjectEndpoints::listMembers);
+    routes.add("POST " + WorkspaceEndpoints.WORKSPACE + "/overrides", ManyOverrides::set);
     for (String party :
         List.of(SUBJECTS + "/{subject}", SUBJECTS + "/{subject}/members/{member}")) {
       routes.relay("GET " + party + "/usage?at", SubjectEndpoints::usage);
@@ -51,6 +57,16 @@ final class SubjectEndpoints {
         WorkspaceEndpoints.limitName(call),
         size,
         ThreadLocalRandom.current().nextLong());
+  }
+
+  private static void listMembers(HttpCall call) {
+    var first =
+        new ListMembers(call.variable("workspace"), party(call), WorkspaceEndpoints.pageSize(call));
+    var awaitsUpgrade = new Answer.Retry(Status.BUSY, ListMembers.AWAITS_UPGRADE, 1_000, null);
+    call.ask(
+        first.from(WorkspaceEndpoints.cursor(call, first.position())),
+        answer ->
+            call.reply(Responses.of(RequestCodec.isUnknownRequest(answer) ? awaitsUpgrade : answer)));
   }
 
   private static void list(HttpCall call) {

@@ -1,5 +1,6 @@
 package io.tallyhall.server.security;
 
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.Op;
@@ -62,6 +63,7 @@ public sealed interface Access {
         case Request.ReadUsage read -> refuse(ANY, read.workspace());
         case ReadSubject read -> refuse(ANY, read.workspace());
         case ListSubjects list -> refuse(READ_OR_BILLING, list.workspace());
+        case ListMembers list -> refuse(READ_OR_BILLING, list.workspace());
         case SetOverride override -> refuse(BILLING, override.workspace());
         case Request.ListLimits list -> refuse(READ_OR_BILLING, list.workspace());
         case Request.PutLimit put -> refuse(BILLING, put.workspace());

@@ -114,6 +114,7 @@ class Format6Rules extends Format7Rules {
 
   @Override
   public void shorten(SubjectRow row, LimitSet limitSet) {
+    super.shorten(row, limitSet);
     row.squeeze(limitSet);
   }
 

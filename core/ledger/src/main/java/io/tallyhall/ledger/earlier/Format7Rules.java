@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.earlier;
 
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Account;
@@ -21,6 +23,11 @@ class Format7Rules extends EarlyEntryRules {
   @Override
   public ReportedExcesses excesses(LedgerState ledger, Account account, long nowMs) {
     return account.isShared() ? new Format7Overruns(ledger, account, nowMs) : ReportedExcesses.NONE;
+  }
+
+  @Override
+  public void shorten(SubjectRow row, LimitSet limitSet) {
+    row.forgetMembersName();
   }
 
   @Override

@@ -43,9 +43,9 @@ public final class Subjects extends TablePart<Subjects> {
   }
 
   /** About what a new row of that party will add to {@link #heapBytes}. */
-  public static int heapBytesFor(Party party, int limits) {
+  public static int heapBytesFor(Party party, Per level, int limits) {
     return SegmentedTable.heapBytesFor(
-        Position.BYTES + party.subjectBytes().length + limits * BYTES_PER_LIMIT);
+        Position.BYTES + party.nameBytes(level).length + limits * BYTES_PER_LIMIT);
   }
 
   /** The middle row, if more heap than that lies beside its subject, which no split can divide. */
@@ -75,7 +75,8 @@ public final class Subjects extends TablePart<Subjects> {
 
   /** A copy of the row, or an empty one. */
   public SubjectRow of(Account account, Party party, Per level) {
-    SubjectRow stored = get(SubjectRow.positionOf(account, party, level));
+    ByteReader value = table.get(SubjectRow.positionOf(account, party, level));
+    SubjectRow stored = value == null ? null : SubjectRow.read(value, party.nameBytes(level));
     if (stored == null || !stored.isReadableBy(account.limitSet())) {
       return SubjectRow.empty(account.slot().workspace(), account.rank(), party, level);
     }

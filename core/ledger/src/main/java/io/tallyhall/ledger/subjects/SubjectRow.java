@@ -57,9 +57,14 @@ public final class SubjectRow {
   private static final int HAS_OVERRIDES = 2;
   private static final int FLAG_BITS = 2;
 
+  private static final byte[] UNNAMED = {};
+
   private final Position position;
   private final int rank;
-  private final byte[] name;
+
+  /** Empty for a member that has had no work or override since cluster format 8 began. */
+  private byte[] name;
+
   private final List<Counter> counters;
   private List<Sizes> overrides = List.of();
 
@@ -74,10 +79,8 @@ public final class SubjectRow {
     return party.rowAt(account.slot().workspace(), account.rank(), level);
   }
 
-  /** Members are never listed, so their rows have no name. */
   public static SubjectRow empty(long workspaceHash, int rank, Party party, Per level) {
-    byte[] name = level == Per.SUBJECT ? party.subjectBytes() : new byte[0];
-    return new SubjectRow(party.rowAt(workspaceHash, rank, level), rank, name, 0);
+    return new SubjectRow(party.rowAt(workspaceHash, rank, level), rank, party.nameBytes(level), 0);
   }
 
   public Position position() {
@@ -117,9 +120,23 @@ public final class SubjectRow {
     return had;
   }
 
-  /** Null for a member's row. */
-  public @Nullable String subject() {
+  public Per level() {
+    return (position.keyHigh() & 1) == 0 ? Per.SUBJECT : Per.MEMBER;
+  }
+
+  /** Its subject's, or its member's if that is known. */
+  public @Nullable String name() {
     return name.length == 0 ? null : new String(name, UTF_8);
+  }
+
+  /** The row must be that party's. */
+  public void nameAfter(Party party) {
+    name = party.nameBytes(level());
+  }
+
+  /** Releases before 0.8.0 take every row with a name for a subject's. */
+  public void forgetMembersName() {
+    name = level() == Per.MEMBER ? UNNAMED : name;
   }
 
   public boolean isEmpty() {
@@ -600,11 +617,22 @@ public final class SubjectRow {
   }
 
   public static SubjectRow read(ByteReader in) {
+    return read(in, null);
+  }
+
+  /** A name that the caller knows saves a copy, and names a row that was stored without one. */
+  public static SubjectRow read(ByteReader in, byte @Nullable [] knownName) {
     int remaining = in.remaining();
     Position position = Position.read(in);
     int head = in.upTo(Math.min(remaining, SegmentedTable.MAX_VALUE_BYTES) << FLAG_BITS);
     int rank = (head & HAS_RANK) == 0 ? 0 : in.upTo(Integer.MAX_VALUE);
-    SubjectRow row = new SubjectRow(position, rank, in.bytes(), head >> FLAG_BITS);
+    byte[] name = knownName;
+    if (name == null) {
+      name = in.bytes();
+    } else {
+      in.skipBytes();
+    }
+    SubjectRow row = new SubjectRow(position, rank, name, head >> FLAG_BITS);
     for (int left = head >> FLAG_BITS; left > 0; left--) {
       row.counters.add(Counter.read(in));
     }

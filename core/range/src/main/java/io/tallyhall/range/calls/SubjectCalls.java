@@ -3,6 +3,9 @@ package io.tallyhall.range.calls;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.function.Predicate;
+import java.util.TreeMap;
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitSpec;
@@ -41,7 +44,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The calls without a key that go to a subject's range: checks, its usage, and the list. */
+/** The calls without a key that go to a subject's range: checks, its usage, and the lists. */
 public final class SubjectCalls {
   static final String AWAITS_UPGRADE =
       "busy: this call needs every node of the cluster to run release 0.6.0 or later";
@@ -64,6 +67,9 @@ public final class SubjectCalls {
 
   /** Keeps a page within a frame. */
   private static final int MOST_ROWS_OF_USAGE = 4_000;
+
+  /** {@code next} is null if no row is left within the bounds. */
+  private record Page(List<SubjectRow> rows, @Nullable Position next) {}
 
   private final LeaderTerm term;
   private final LedgerState ledger;
@@ -98,7 +104,7 @@ public final class SubjectCalls {
         if (!term.ledger().subjects().has(account, party, seen)) {
           return term.node()
               .memory()
-              .admitSubject(term, account, Subjects.heapBytesFor(party, limits.length));
+              .admitSubject(term, account, Subjects.heapBytesFor(party, seen, limits.length));
         }
       }
     }
@@ -146,6 +152,10 @@ public final class SubjectCalls {
   }
 
   public void read(RangeAttempt attempt, Request.SubjectRead request) {
+    if (request instanceof ListMembers && !term.node().usesFormat8()) {
+      term.refusals().busy(attempt, ListMembers.AWAITS_UPGRADE);
+      return;
+    }
     readInLogOrder(
         attempt,
         () -> {
@@ -155,7 +165,8 @@ public final class SubjectCalls {
           }
           return switch (request) {
             case ReadSubject read -> usage(attempt, read, account);
-            case ListSubjects list -> page(attempt, list, account);
+            case ListSubjects list -> subjects(attempt, list, account);
+            case ListMembers list -> members(attempt, list, account);
           };
         });
   }
@@ -260,46 +271,103 @@ public final class SubjectCalls {
     return current == null ? null : term.periods().find(account, limit.id(), current.startMs() - 1);
   }
 
-  private @Nullable Answer page(RangeAttempt attempt, ListSubjects list, Account account) {
+  private @Nullable Answer subjects(RangeAttempt attempt, ListSubjects list, Account account) {
     Map<Limit, Period> periods =
         periodsAt(attempt, account, limitsPer(Per.SUBJECT, account), ledger.timeMs());
     if (periods == null) {
       return null;
     }
-    int most = Math.min(list.max(), MOST_ROWS_OF_USAGE / Math.max(1, periods.size()));
+    var bounds = new Bounds(list.position(), list.position().lastOfWorkspace());
+    Page page = page(account, bounds, row -> row.level() == Per.SUBJECT, list.max(), periods);
+    if (!isSettled(attempt, account, page.rows)) {
+      return null;
+    }
+    return new Answer.Subjects(
+        page.rows.stream()
+            .map(
+                row ->
+                    new Answer.Subject(
+                        requireNonNull(row.name()), usageOf(account, row, periods, false)))
+            .toList(),
+        page.next == null ? RangeListings.after(ledger, bounds.last()) : page.next);
+  }
+
+  private @Nullable Answer members(RangeAttempt attempt, ListMembers list, Account account) {
+    Bounds whole = Bounds.ofSubject(list.position());
+    if (!ledger.bounds().covers(whole)) {
+      return DIVIDED;
+    }
+    Map<Limit, Period> periods =
+        periodsAt(attempt, account, limitsPer(Per.MEMBER, account), ledger.timeMs());
+    if (periods == null) {
+      return null;
+    }
+    var bounds = new Bounds(list.position(), whole.last());
+    Page page = page(account, bounds, row -> isMemberOf(list.subject(), row), list.max(), periods);
+    if (!isSettled(attempt, account, page.rows)) {
+      return null;
+    }
+    return new Answer.Members(
+        page.rows.stream()
+            .map(
+                row ->
+                    new Answer.Member(
+                        row.name(),
+                        usageOf(account, row, periods, false),
+                        overridesOf(account, row)))
+            .toList(),
+        overridesOf(account, ledger.subjects().of(account, list.subject(), Per.SUBJECT)),
+        page.next);
+  }
+
+  /** Two subjects in 2^48 have the same place, and only a member's name tells whose it is. */
+  private static boolean isMemberOf(Party subject, SubjectRow row) {
+    return row.level() == Per.MEMBER
+        && (row.name() == null
+            || Party.of(subject.subject(), row.name())
+                .rowAt(row.position().workspace(), row.rank(), Per.MEMBER)
+                .equals(row.position()));
+  }
+
+  private static Map<String, Long> overridesOf(Account account, SubjectRow row) {
+    Map<String, Long> sizes = new TreeMap<>();
+    limitsPer(row.level(), account).stream()
+        .filter(row::overrides)
+        .forEach(limit -> sizes.put(limit.name(), row.size(limit, Answer.NEVER)));
+    return sizes;
+  }
+
+  /** The first of the account's wanted rows within the bounds. */
+  private Page page(
+      Account account,
+      Bounds bounds,
+      Predicate<SubjectRow> isWanted,
+      int max,
+      Map<Limit, Period> periods) {
+    int most = Math.min(max, MOST_ROWS_OF_USAGE / Math.max(1, periods.size()));
     List<SubjectRow> visited = new ArrayList<>();
     List<SubjectRow> listed = new ArrayList<>();
     ledger
         .subjects()
         .scan(
-            list.position(),
+            bounds.first(),
             row -> {
-              if (row.position().workspace() != account.slot().workspace()) {
+              if (!bounds.contains(row.position())) {
                 return false;
-              } else if (row.subject() != null
-                  && row.rank() == account.rank()
-                  && row.isRememberedBy(account.limitSet())) {
+              } else if (row.rank() == account.rank()
+                  && row.isRememberedBy(account.limitSet())
+                  && isWanted.test(row)) {
                 listed.add(row);
               }
               return visited.add(row)
                   && listed.size() <= most
                   && visited.size() <= MOST_ROWS_OF_USAGE;
             });
-    Position next = RangeListings.after(ledger, list.position().lastOfWorkspace());
-    if (listed.size() > most || visited.size() > MOST_ROWS_OF_USAGE) {
-      next = visited.getLast().position();
-      listed.remove(visited.getLast());
+    if (listed.size() <= most && visited.size() <= MOST_ROWS_OF_USAGE) {
+      return new Page(listed, null);
     }
-    return isSettled(attempt, account, listed)
-        ? new Answer.Subjects(
-            listed.stream()
-                .map(
-                    row ->
-                        new Answer.Subject(
-                            requireNonNull(row.subject()), usageOf(account, row, periods, false)))
-                .toList(),
-            next)
-        : null;
+    listed.remove(visited.getLast());
+    return new Page(listed, visited.getLast().position());
   }
 
   /**
