@@ -21,6 +21,14 @@ const STATUSES = new Map([
   ],
   [5, UNDECIDED],
 ]);
+const REFUSALS = new Map([
+  ["unauthorized", "Paste a valid token into the field at the top. The cluster says"],
+  ["forbidden", "This token is not allowed to do that"],
+  ["invalid", "Something that was entered is invalid"],
+  ["not_found", "That was not found"],
+  ["no_limit", "The workspace has no such limit"],
+  ["too_old", "That is older than the cluster remembers"],
+]);
 const MAX_HOLD_PAGES = 10;
 
 /** The call had no answer, or none that decides it. */
@@ -79,7 +87,7 @@ export async function call(path, { body, method, headers, tolerated = [] } = {})
       ? new Undecided(
           "The cluster cannot answer now. The Nodes view shows whether part of it is down.",
         )
-      : new Error(`${answer.status}: ${answer.message}${advice(answer.message)}`);
+      : new Error(inWords(answer));
   }
   return answer;
 }
@@ -96,10 +104,12 @@ async function nodesAnswer(response) {
   return { ...body, ok: response.ok };
 }
 
-function advice(refusal = "") {
-  return refusal.includes("only in its own workspace")
-    ? ". Go to Workspace, and open your workspace by its name."
+/** @param {{status: string, message: string}} refusal */
+function inWords({ status, message }) {
+  const advice = String(message).includes("only in its own workspace")
+    ? " Go to Workspace, and open your workspace by its name."
     : "";
+  return `${REFUSALS.get(status) ?? "The cluster refused this"}: ${message}.${advice}`;
 }
 
 /**

@@ -4,7 +4,8 @@ import { patch } from "./patch.js";
 /** @typedef {Node | string} Content */
 /** @typedef {{root: HTMLElement, refresh: () => Promise<void>}} View */
 
-const MAX_ROWS = 100;
+const INSTANT = /^\d{4}-\d\d-\d\d \d\d:.* UTC$/;
+export const MAX_ROWS = 100;
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -146,7 +147,7 @@ export function table(rows, columns) {
   const titles = Object.keys(columns);
   const fields = Object.values(columns);
   const aligned = fields.map((field) => ({
-    className: shown.map(field).some(isNumber) ? "number" : "",
+    className: kindOf(shown.map(field)),
   }));
   /** @param {Row} row */
   const line = (row) => {
@@ -175,6 +176,14 @@ export function table(rows, columns) {
   const cut =
     rows.length > MAX_ROWS ? [note(`The first ${MAX_ROWS} of ${count(rows.length)}.`)] : [];
   return element("div", { className: "scrolls" }, grid, ...cut);
+}
+
+/** @param {(Content | number)[]} column */
+function kindOf(column) {
+  if (column.some(isNumber)) {
+    return "number";
+  }
+  return column.some((value) => typeof value === "string" && INSTANT.test(value)) ? "instant" : "";
 }
 
 /** @param {Content | number} value */

@@ -33,8 +33,8 @@ export function customer(workspace, settings, limits, usage) {
       Size: (limit) => limit.limit,
       "": buttons,
     }),
-    element("p", {}, element("a", { href: address("subject", { workspace }) }, "Usage by subject")),
   ];
+  const link = element("a", { href: address("subject", { workspace }) }, "Usage by subject");
   return [
     element(
       "div",
@@ -42,17 +42,18 @@ export function customer(workspace, settings, limits, usage) {
       element("b", {}, settings.plan ? `On the plan “${settings.plan}”` : "On no plan"),
       planButton(workspace),
     ),
-    ...warnings(settings).map((text) => element("p", { className: "warning" }, text)),
+    ...warnings(settings),
     heading("Usage"),
     usageTable(
       usage.filter((row) => !row.deleted),
       limits,
-      buttons,
+      { buttons },
     ),
     ...(removed.length > 0
       ? [heading("Limits that were removed or replaced"), pastUsageTable(removed)]
       : []),
     ...(ofSubjects.length > 0 ? subjects : []),
+    ...(ofSubjects.length > 0 || settings.itemise ? [element("p", {}, link)] : []),
     ...(settings.itemise
       ? []
       : [note("Usage is plotted over time once the workspace or its plan has “itemise”.")]),
@@ -60,7 +61,7 @@ export function customer(workspace, settings, limits, usage) {
 }
 
 /** @param {Settings} settings */
-function warnings({ suspended, pending }) {
+export function warnings({ suspended, pending }) {
   const texts = suspended ? ["Suspended: new charges and reservations are denied."] : [];
   if (pending) {
     const change = pending.plan
@@ -72,7 +73,7 @@ function warnings({ suspended, pending }) {
         : `${change} waits for ${instant(pending.from)}.`,
     );
   }
-  return texts;
+  return texts.map((text) => element("p", { className: "warning" }, text));
 }
 
 /**
@@ -88,5 +89,7 @@ export async function grantList(workspace, limits) {
     Expires: (grant) => instant(grant.expires_at),
     "": ({ name, key }) => (key === "rollover" ? "" : takeBackButton(workspace, name, key)),
   });
-  return all.length > 0 ? [heading("Grants and credit"), grants] : [];
+  const gone =
+    "A grant leaves this list once it is spent or has expired, and its key can still be looked up. Credit that expired is shown with its period, once that is final.";
+  return all.length > 0 ? [heading("Grants and credit"), grants, note(gone)] : [];
 }

@@ -2,6 +2,7 @@
 import { call, pathOf } from "../api.js";
 import { patch } from "../patch.js";
 import {
+  address,
   amountOf,
   clock,
   count,
@@ -59,6 +60,11 @@ export function historyPlot(workspace) {
     element("div", { className: "buttons" }, by, label),
     plots,
   );
+  const bySubject = element(
+    "a",
+    { href: address("subject", { workspace }) },
+    "the largest subjects",
+  );
   let reads = 0;
   let hasHistory = false;
   let readAt = Number.NEGATIVE_INFINITY;
@@ -69,13 +75,24 @@ export function historyPlot(workspace) {
     const query = new URLSearchParams({ by: by.value || "day", ...(group && { group }) });
     readAt = performance.now();
     const asOf = `Read at ${clock()}, and again every ${READ_EVERY_MS / 1_000} s, so it may lag the figures above.`;
+    // A node refuses these two unless the caller sends them as labels too.
+    const tolerated = ["subject", "member"].includes(group) ? ["invalid"] : [];
     const drawn =
       group && !LABEL_NAME.test(group)
         ? [note("A label's name has only small letters, digits, “_”, “.” and “-”.")]
-        : await call(`${pathOf(workspace)}/usage/history?${query}`).then(
-            ({ history }) => {
+        : await call(`${pathOf(workspace)}/usage/history?${query}`, { tolerated }).then(
+            ({ ok, history = [] }) => {
               hasHistory ||= history.length > 0;
-              return [note(asOf), ...draw(history, group, by.value ? HOURS : DAYS)];
+              return !ok
+                ? [
+                    element(
+                      "p",
+                      {},
+                      "The plot knows only labels, and not whose work it is. See ",
+                      bySubject,
+                    ),
+                  ]
+                : [note(asOf), ...draw(history, group, by.value ? HOURS : DAYS)];
             },
             (error) => [
               element("p", { className: "warning" }, `This could not be read. ${error.message}`),

@@ -74,7 +74,7 @@ async function describe(workspace, key) {
       ...(mayHaveLaterWork(found) ? await laterWork(workspace, key) : []),
       ...grants,
       ...(granted.failure ? [note("Grants under this key could not be looked up.")] : []),
-      ...evidence(found),
+      ...evidence(workspace, found),
     ];
   }
   if (granted.failure) {
@@ -262,13 +262,20 @@ function excess({ shortfall, limit }) {
     : ` That passed ${passed} and at least one more, by ${amounts(shortfall)}.`;
 }
 
-/** @param {any} found */
-function evidence(found) {
+/**
+ * @param {string} workspace
+ * @param {any} found
+ */
+function evidence(workspace, found) {
+  const { subject, member } = found;
+  /** @type {(view: string, parameters: Record<string, string>, text: string) => Node} */
+  const link = (view, parameters, text) => element("a", { href: address(view, parameters) }, text);
   return [
     table([found], {
       Decision: (it) => it.decision,
-      ...(found.subject && { Subject: () => found.subject }),
-      ...(found.member && { Member: () => found.member }),
+      Workspace: () => link("workspace", { workspace }, workspace),
+      ...(subject && { Subject: () => link("subject", { workspace, subject }, subject) }),
+      ...(member && { Member: () => link("subject", { workspace, subject, member }, member) }),
       [found.hold ? "Reserved at" : "Decided at"]: (it) => instant(it.decided_at),
       Hold: (it) => it.hold ?? "none",
       ...(found.hold === "open" && { Expires: () => instant(found.expires_at) }),

@@ -1,16 +1,15 @@
 import { call, pathOf } from "../api.js";
 import { withoutSpaces } from "../pasted.js";
 import { patch } from "../patch.js";
-import { scan } from "../scan.js";
-import { address, addressForm, count, element, heading, note, pager, table } from "../widgets.js";
-import { describeLimit } from "./limit-terms.js";
+import { address, addressForm, element, heading, note } from "../widgets.js";
+import { warnings } from "./customer.js";
+import { itemisedRanking } from "./itemised-ranking.js";
 import { noWorkspace } from "./no-workspace.js";
-import { gauge, size, takenAfterRefunds, usageTable } from "./usage.js";
+import { ranking } from "./ranking.js";
+import { pastUsageTable, taken, usageTable } from "./usage.js";
 
 /** @typedef {import("./limit-terms.js").Limit} Limit */
 /** @typedef {import("./usage.js").Usage} Usage */
-
-const MOST_SUBJECTS = 200_000;
 
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
 export const subjectView = (parameters) => {
@@ -18,28 +17,85 @@ export const subjectView = (parameters) => {
     (name) => parameters.get(name) ?? "",
   );
   const result = element("div", {}, note("Give a workspace, and perhaps a subject and a member."));
-  const largest = largestSubjects(workspace, limit);
+  const level = subject ? "member" : "subject";
+  const byLimit = ranking(workspace, subject, limit);
+  const byLineItems = itemisedRanking(workspace, subject);
+  const subjectPath = `${pathOf(workspace)}/subjects/${encodeURIComponent(subject)}`;
+
+  /**
+   * Null while they cannot be told, as during an upgrade. The usage is worth showing all the same.
+   * @returns {Promise<import("../api.js").Amounts | null>}
+   */
+  function overrides() {
+    const read = member
+      ? byLimit.overridesOf(member)
+      : call(`${subjectPath}/members?page_size=1`).then((page) => page.subject_overrides);
+    return read.catch(() => null);
+  }
+
+  /** @param {Limit[]} limits */
+  async function usage(limits) {
+    const path = `${subjectPath}${member && `/members/${encodeURIComponent(member)}`}/usage`;
+    const [{ usage: rows }, own] = await Promise.all([call(path), overrides()]);
+    if (rows.length === 0) {
+      return [note(`The workspace has no limit for each ${member ? "member" : "subject"}.`)];
+    }
+    const last = await lastPeriods(path, rows);
+    return [
+      heading(`Usage of “${member || subject}”`),
+      usageTable(rows, limits, { overrides: own ?? {} }),
+      ...(own ? [] : [note("Whether a size is an override could not be read.")]),
+      ...(last.length > 0 ? [heading("The period before"), pastUsageTable(last)] : []),
+    ];
+  }
+
   async function refresh() {
     if (!workspace) {
       return;
     }
-    const { limits } = await call(`${pathOf(workspace)}/limits`, { tolerated: ["not_found"] });
-    largest.root.hidden = !limits || Boolean(subject);
+    const [{ limits }, settings] = await Promise.all(
+      ["/limits", ""].map((part) => call(pathOf(workspace) + part, { tolerated: ["not_found"] })),
+    );
+    const isLimited = limits?.some((/** @type {Limit} */ it) => it.per === level);
+    byLimit.root.hidden = !isLimited || Boolean(member);
+    byLineItems.root.hidden = !limits || isLimited || !settings.itemise || Boolean(member);
     if (!limits) {
       patch(result, ...(await noWorkspace("subject", workspace)));
-    } else if (subject) {
-      patch(
-        result,
-        ...spaceWarning(workspace, subject, member),
-        ...(await usageOf(workspace, limits, subject, member)),
-      );
-    } else {
-      patch(result, ...(await largest.read(limits)));
+      return;
+    }
+    const unranked =
+      "The workspace has no limit for each subject. To see its largest subjects, give it or its plan “itemise”.";
+    patch(
+      result,
+      ...links(workspace, subject, member),
+      ...warnings(settings),
+      ...(subject ? [...spaceWarning(workspace, subject, member), ...(await usage(limits))] : []),
+      ...(subject || isLimited || settings.itemise ? [] : [note(unranked)]),
+    );
+    if (!byLimit.root.hidden) {
+      await byLimit.refresh(limits);
+    } else if (!byLineItems.root.hidden) {
+      await byLineItems.refresh();
     }
   }
   const form = addressForm("subject", parameters, ["workspace", "subject", "member"]);
-  return { root: element("section", {}, form, result, largest.root), refresh };
+  return { root: element("section", {}, form, result, byLimit.root, byLineItems.root), refresh };
 };
+
+/**
+ * @param {string} workspace
+ * @param {string} subject
+ * @param {string} member
+ */
+function links(workspace, subject, member) {
+  const above = [
+    ["Its workspace", address("workspace", { workspace })],
+    ...(subject ? [["All subjects", address("subject", { workspace })]] : []),
+    ...(member ? [["Its subject", address("subject", { workspace, subject })]] : []),
+  ];
+  const each = above.map(([text, href]) => element("a", { href }, text));
+  return [element("div", { className: "buttons" }, ...each)];
+}
 
 /**
  * Any name has a budget, so a stray space shows one that nobody has used.
@@ -56,90 +112,17 @@ function spaceWarning(workspace, subject, member) {
 }
 
 /**
- * @param {string} workspace
- * @param {Limit[]} limits
- * @param {string} subject
+ * Of each limit that had work then. Nodes keep no earlier period of a subject or member.
+ * @param {string} path
+ * @param {Usage[]} current
+ * @returns {Promise<Usage[]>}
  */
-async function usageOf(workspace, limits, subject, member = "") {
-  const below = member && `/members/${encodeURIComponent(member)}`;
-  const { usage } = await call(
-    `${pathOf(workspace)}/subjects/${encodeURIComponent(subject)}${below}/usage`,
-  );
-  return usage.length > 0
-    ? [heading(`Usage of “${member || subject}”`), usageTable(usage, limits)]
-    : [note(`The workspace has no limit for each ${member ? "member" : "subject"}.`)];
-}
-
-/**
- * The ranking by one limit. Reading fills it, and gives what stands above it.
- * @param {string} workspace
- * @param {string} wanted the limit's name, or empty for the first
- */
-function largestSubjects(workspace, wanted) {
-  const list = element("div", {});
-  const pages = pager(draw);
-  const root = element("div", { hidden: true }, list, pages.root);
-  const readAll = scan(root, `${pathOf(workspace)}/subjects`, "subjects", MOST_SUBJECTS);
-  /** @type {{subject: string, usage: Usage}[]} */
-  let ranked = [];
-  /** @type {unknown[]} */
-  let rankedFrom = [];
-
-  function draw() {
-    const rows = table(pages.cut(ranked), {
-      Subject: ({ subject }) =>
-        element("a", { href: address("subject", { workspace, subject }) }, subject),
-      Taken: ({ usage }) => gauge(usage),
-      Size: ({ usage }) => size(usage, false),
-      Used: ({ usage }) => usage.in_window ?? usage.used ?? 0,
-      Held: ({ usage }) => usage.held,
-      Remaining: ({ usage }) => usage.remaining,
-      Overage: ({ usage }) => usage.overage,
-      Refunded: ({ usage }) => usage.refunded,
-    });
-    patch(list, rows);
-  }
-
-  /** @param {Limit[]} all */
-  async function read(all) {
-    const limits = all.filter(({ per }) => per === "subject");
-    const by = limits.find(({ name }) => name === wanted) ?? limits[0];
-    if (!by) {
-      root.hidden = true;
-      return [note("The workspace has no limit for each subject.")];
-    }
-    const { items, state, since } = await readAll();
-    const from = [items, items.length, by.name];
-    if (from.some((part, i) => part !== rankedFrom[i])) {
-      rankedFrom = from;
-      ranked = items
-        .map(({ subject, usage }) => ({
-          subject,
-          usage: usage.find((/** @type {Usage} */ row) => row.name === by.name),
-        }))
-        .filter(({ usage }) => usage)
-        .sort((a, b) => takenAfterRefunds(b.usage) - takenAfterRefunds(a.usage));
-      draw();
-    }
-    const links = limits.map(({ name }) =>
-      element(
-        "a",
-        {
-          href: address("subject", { workspace, limit: name }),
-          ariaCurrent: name === by.name ? "true" : null,
-        },
-        name,
-      ),
-    );
-    const gap = `${count(items.length)} subjects ${state === "reading" ? "have been read so far" : "were read"}. Larger ones may be among the rest.`;
-    return [
-      heading("Subjects, the largest first"),
-      element("div", { className: "buttons" }, "By the limit", ...links),
-      note(
-        `It counts ${describeLimit(by)}. The order is by work and holds, less refunds. Read from ${since} on.`,
-      ),
-      ...(state === "whole" ? [] : [element("p", { className: "warning" }, gap)]),
-    ];
-  }
-  return { root, read };
+async function lastPeriods(path, current) {
+  const periodic = current.filter((row) => row.period_end && row.in_window === undefined);
+  const reads = [...new Set(periodic.map((row) => row.period_start))].map(async (start) => {
+    const at = new Date(Date.parse(start ?? "") - 1).toISOString();
+    const { usage = [] } = await call(`${path}?at=${at}`, { tolerated: ["invalid"] });
+    return usage.filter((/** @type {Usage} */ row) => row.period_end === start);
+  });
+  return (await Promise.all(reads)).flat().filter((row) => taken(row) > 0 || row.refunded > 0);
 }

@@ -35,10 +35,13 @@ export function gauge(row) {
 /**
  * A period's size, and why it differs from the limit's own.
  * @param {Usage} row
- * @param {boolean} takesCredit
+ * @param {{takesCredit?: boolean, isOverride?: boolean}} traits
  */
-export function size(row, takesCredit) {
-  const reasons = row.refunded > 0 ? ["with any room from refunds"] : [];
+export function size(row, { takesCredit, isOverride }) {
+  const reasons = [
+    ...(isOverride ? ["an override"] : []),
+    ...(row.refunded > 0 ? ["with any room from refunds"] : []),
+  ];
   if (row.next_limit !== undefined) {
     const next = count(row.next_limit);
     reasons.push(
@@ -77,9 +80,9 @@ export function pastUsageTable(usage) {
 /**
  * @param {Usage[]} usage
  * @param {Limit[]} limits may be from just before or after a change
- * @param {(limit: Limit) => Node} [buttons]
+ * @param {{buttons?: (limit: Limit) => Node, overrides?: import("../api.js").Amounts}} more
  */
-export function usageTable(usage, limits, buttons) {
+export function usageTable(usage, limits, { buttons, overrides = {} }) {
   const rows = usage.map((row) => ({
     ...row,
     terms: limits.find(({ name }) => name === row.name),
@@ -87,7 +90,8 @@ export function usageTable(usage, limits, buttons) {
   return table(rows, {
     Limit: (row) => remark(row.name, row.terms ? describeLimit(row.terms) : row.meter),
     Taken: gauge,
-    Size: (row) => size(row, !row.terms?.per),
+    Size: (row) =>
+      size(row, { takesCredit: !row.terms?.per, isOverride: Object.hasOwn(overrides, row.name) }),
     Used: (row) => {
       if (row.in_window !== undefined) {
         return remark(row.in_window, "in the window");

@@ -11,14 +11,16 @@ import {
   filtered,
   heading,
   instant,
+  MAX_ROWS,
   note,
   remark,
   table,
 } from "../widgets.js";
 import { customer, grantList } from "./customer.js";
 import { deletedWorkspace } from "./deleted-workspace.js";
-import { endedPeriods } from "./ended-periods.js";
+import { endedPeriods, periodsOfADay } from "./ended-periods.js";
 import { historyPlot } from "./history.js";
+import { holdOwners } from "./hold-owners.js";
 import { noWorkspace } from "./no-workspace.js";
 import { workspaceList } from "./workspace-list.js";
 
@@ -59,6 +61,7 @@ function workspaceDetails(workspace) {
   const path = pathOf(workspace);
   const grants = element("div", {});
   const ended = element("div", {});
+  const ofADay = periodsOfADay(workspace);
   const plot = historyPlot(workspace);
   const holds = holdList(workspace);
   const allotments = allotmentList();
@@ -77,7 +80,7 @@ function workspaceDetails(workspace) {
     { className: "note", hidden: true },
     "Holds and allotments need a token with the scope “read”.",
   );
-  const root = element("div", {}, grants, ended, plot.root, forbidden, lists);
+  const root = element("div", {}, grants, ended, ofADay.root, plot.root, forbidden, lists);
   /** @type {Promise<void> | null} */
   let reading = null;
   /** @type {Error | null} */
@@ -93,6 +96,7 @@ function workspaceDetails(workspace) {
       pages(`${path}/allotments`, "allotments", MAX_RANGES),
       grantList(workspace, limits).then((list) => patch(grants, ...list)),
       endedPeriods(workspace, { unlessEmpty: true }).then((list) => patch(ended, ...list)),
+      ofADay.refresh(),
     ]);
     forbidden.hidden = Boolean(held && allotted);
     if (!held || !allotted) {
@@ -104,7 +108,7 @@ function workspaceDetails(workspace) {
       note(asOf),
       ...unread(held.more, `${count(held.items.length)} holds`),
     );
-    holds.show(
+    const holdsShown = holds.show(
       largestFirst(
         held.items,
         usage.filter((row) => !row.deleted),
@@ -121,6 +125,7 @@ function workspaceDetails(workspace) {
     const unallotted = limits.filter((it) => it.sliding || it.soft).map((it) => it.name);
     allotments.show(allotted.items.filter(({ name }) => !unallotted.includes(name)));
     lists.hidden = false;
+    await holdsShown;
   }
   async function read() {
     const [{ usage }, { limits }, settings] = await Promise.all(
@@ -204,11 +209,15 @@ function percent(share) {
 
 /** @param {string} workspace */
 function holdList(workspace) {
-  return filtered(
+  const owners = holdOwners(workspace);
+  /** @type {Hold[]} */
+  let onThePage = [];
+  const list = filtered(
     "Filter holds by key",
     (/** @type {Hold} */ hold) => [hold.key],
-    (holds) =>
-      table(holds, {
+    (holds) => {
+      onThePage = holds.slice(0, MAX_ROWS);
+      return table(holds, {
         Key: ({ key }) => element("a", { href: address("key", { workspace, key }) }, key),
         Amounts: (hold) => amounts(hold.amounts),
         "Of a limit": (hold) =>
@@ -217,9 +226,20 @@ function holdList(workspace) {
             : remark(percent(hold.share), `of ${hold.of}`),
         Since: (hold) => instant(hold.decided_at),
         Expires: (hold) => instant(hold.expires_at),
-      }),
+        ...(onThePage.some(owners.isOwned) && { Subject: owners.cell }),
+      });
+    },
     "holds",
   );
+  return {
+    root: list.root,
+    /** @param {Hold[]} holds */
+    async show(holds) {
+      list.show(holds);
+      await owners.learn(onThePage);
+      list.show(holds);
+    },
+  };
 }
 
 function allotmentList() {
