@@ -1,18 +1,21 @@
 """`feed --into` must leave a real PostgreSQL with each row once, whatever is killed.
 
 Two parts follow a split workspace while it is charged and refunded. They and the database are
-killed in turn, and the database is once put back to an older copy, as after a failover. Its sums
-must then equal the final row. It needs Debian's PostgreSQL.
+killed in turn, and the database is once put back to an older copy, as after a failover. A trigger
+delays some pages and fails others, while later ones wait to commit. The database's sums must then
+equal the final rows, also after a third follower has overlapped both. It needs Debian's PostgreSQL.
 """
 
 import atexit
 import os
+import re
 import shutil
 import subprocess
 import tempfile
 import time
 from collections import Counter
 from pathlib import Path
+from urllib.request import urlopen
 
 from harness import LAUNCHER, PORT, eventually, settle, tallyhall, verdict
 from money_kit import Customer, ending_in, stamp
@@ -22,6 +25,17 @@ PROGRAMS = max(Path("/usr/lib/postgresql").glob("*/bin"), default=None)
 require(PROGRAMS, "PostgreSQL is not installed")
 DATABASE = f"postgresql://books@127.0.0.1:{PORT + 11}/postgres"
 SUBJECTS = ["ann", "Zoë", "'); drop table tallyhall.line_items; --", '\\u0000"\\']
+HINDRANCE = """
+create sequence pages;
+create function hinder() returns trigger language plpgsql as $$
+declare page bigint := nextval('pages');
+begin
+  if page % 3 = 0 then perform pg_sleep(1.2); end if;
+  if page % 9 = 0 then raise serialization_failure; end if;
+  return null;
+end $$;
+create trigger hinder after insert on tallyhall.line_items execute function hinder()
+"""
 FOLDER = Path(tempfile.mkdtemp())
 OWNER = "nobody" if os.geteuid() == 0 else None
 
@@ -50,12 +64,19 @@ def ask(query: str) -> list[list[str]]:
 
 def follow(part: int) -> subprocess.Popen[bytes]:
     words = ["feed", "--into", DATABASE, "--url", url(0), "--workspace", "acme", "--every", "1"]
-    return subprocess.Popen([LAUNCHER, *words, "--part", f"{part}/2"], stderr=subprocess.DEVNULL)
+    words += ["--part", f"{part}/2", "--metrics", f"127.0.0.1:{PORT + 8 + part}"]
+    return subprocess.Popen([LAUNCHER, *words], stderr=subprocess.DEVNULL)
+
+
+def lag_of(part: int) -> float:
+    with urlopen(f"http://127.0.0.1:{PORT + 8 + part}/metrics") as page:
+        (seconds,) = re.findall(r"^tallyhall_feed_lag_seconds (.+)", page.read().decode(), re.M)
+    return float(seconds)
 
 
 def wait_for_both() -> None:
     query = f"select count(*) from tallyhall.feed_cursors where complete_through > '{stamp(time.time())}'"
-    if not eventually(lambda: run("psql", DATABASE, "-XAtc", query, check=False) == "2\n", 90):
+    if not eventually(lambda: run("psql", DATABASE, "-XAtc", query, check=False) == "2\n", 300):
         verdict("a follower has stopped", True)
 
 
@@ -81,6 +102,27 @@ def work(round_number: int) -> None:
     acme.do("refund", f"{round_number}-4")
 
 
+def final_rows(first: str, last: str) -> list[dict]:
+    """Of the periods from the one that starts at `first` to the one that starts at `last`."""
+    require(eventually(lambda: acme.rows(f"at={first}")[0]["final"], 300), "not final")
+    (row,) = acme.rows(f"at={first}")
+    return [row, *([] if first == last else final_rows(row["period_end"], last))]
+
+
+def compare(rows: list[dict], when: str) -> None:
+    by_subject: Counter[str] = Counter()
+    for row in rows:
+        invoice = f"tallyhall.invoice_by_subject('acme', '{row['period_start']}', '{row['period_end']}')"
+        lines = ask(f"select subject, billed, refunded from {invoice}")
+        by_subject.update({subject: int(amount) for subject, amount, _ in lines})
+        sums = [sum(int(line[column]) for line in lines) for column in (1, 2)]
+        if sums != [row["used"] + row["overage"], row["refunded"]]:
+            verdict(f"{when}, the database has {sums} for the final row {row}", True)
+    ((daily,),) = ask("select sum(billed) from tallyhall.daily_usage")
+    if by_subject != billed or int(daily) != billed.total():
+        verdict(f"{when}, the database has {by_subject} and {daily}, not {billed}", True)
+
+
 def clean_up() -> None:
     for follower in followers:
         follower.kill()
@@ -97,36 +139,42 @@ run("initdb", "-D", "data", "-U", "books", "-A", "trust", "-E", "UTF8", "--local
 start_database("data")
 found([0])
 acme = Customer("acme", 3)
-acme.limit(1_000_000, "minute", soft=True, anchor=ending_in(60))
+acme.limit(1_000_000, "minute", soft=True, anchor=ending_in(40))
 acme.change(itemise=True)
-period = acme.row()
+first_start = acme.row()["period_start"]
 followers += [follow(1), follow(2)]
 work(0)
 wait_for_both()
+ask(HINDRANCE)
 run("pg_basebackup", "-d", DATABASE, "-D", "copy", "-c", "fast", "--no-sync")
-for number in range(1, 7):
+for number in range(1, 10):
     work(number)
-    time.sleep(0.15 * number)
-    if number % 3 == 1:
-        followers[number % 2].kill()
-        followers[number % 2] = follow(number % 2 + 1)
-    elif number % 3 == 2:
+    time.sleep(0.4)
+    if number % 4 == 2:
+        part = number // 4
+        followers[part].kill()
+        followers[part].wait()
+        followers[part] = follow(part + 1)
+    elif number % 4 == 3:
+        # A follower gives up if the database is away at its start.
         wait_for_both()
+    elif number % 4 == 0:
         crash_database()
-        start_database("data" if number < 5 else "copy")
+        crashed_at = time.time()
+        time.sleep(1)
+        if time.time() - crashed_at > lag_of(1):
+            verdict("the lag does not grow while the database is away", True)
+        start_database("data" if number == 4 else "copy")
 
-require(acme.row()["period_start"] == period["period_start"], "too slow")
-require(eventually(lambda: acme.rows(f"at={period['period_start']}")[0]["final"], 90), "not final")
-(row,) = acme.rows(f"at={period['period_start']}")
+rows = final_rows(first_start, acme.row()["period_start"])
+caught_up_from = time.time()
 wait_for_both()
+compare(rows, "after the kills")
+if not eventually(lambda: lag_of(1) < time.time() - caught_up_from + 0.5, 300):
+    verdict("the lag stays high though the follower has caught up", True)
+ask("drop function hinder cascade")
 again = tallyhall("feed", "--into", DATABASE, "--url", url(0), "--once")
 require(again.returncode == 0, f"a follower of all rows failed: {again.stderr}")
-bounds = f"'{row['period_start']}', '{row['period_end']}'"
-invoice = ask(f"select subject, billed from tallyhall.invoice_by_subject('acme', {bounds})")
-((*sums,),) = ask("select sum(billed), sum(refunded) from tallyhall.daily_usage")
-final = [str(row["used"] + row["overage"]), str(row["refunded"])]
+compare(rows, "after a follower of all rows")
 ((lags,),) = ask("select count(seconds) from tallyhall.feed_lag")
-verdict(
-    f"the database has {sums} from {lags} followers, and the final row {final}",
-    sums != final or lags != "3" or {name: int(amount) for name, amount in invoice} != billed,
-)
+verdict(f"the sums of {lags} followers equal those of {len(rows)} final rows", lags != "3")

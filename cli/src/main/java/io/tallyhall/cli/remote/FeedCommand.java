@@ -1,5 +1,8 @@
 package io.tallyhall.cli.remote;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.server.net.Address;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.ReadFeed;
@@ -46,6 +49,14 @@ public final class FeedCommand extends RemoteCommand {
   @Option(names = "--once", description = "Stop once it has caught up.")
   boolean once;
 
+  @Option(
+      names = "--metrics",
+      paramLabel = "HOST:PORT",
+      description = "Serve its lag to Prometheus there, at /metrics.")
+  @Nullable String metricsAddress;
+
+  private final FeedMetrics metrics = new FeedMetrics();
+
   /** Until then a failure is more likely a mistake than an outage. */
   private boolean isRunning;
 
@@ -55,13 +66,16 @@ public final class FeedCommand extends RemoteCommand {
     if (everySeconds < 1 || everySeconds > 3_600) {
       throw new IllegalArgumentException("--every must be from 1 to 3600 seconds");
     }
-    if (database != null && folder == null) {
-      return followInto(api, DatabaseUrl.parse(database), selection);
-    } else if (database != null || folder == null) {
+    if ((database == null) == (folder == null)) {
       throw new IllegalArgumentException("give either --to DIR or --into URL");
     }
-    try (FeedFolder files = new FeedFolder(folder, selection)) {
-      return follow(api, files);
+    try (var _ = metricsAddress == null ? null : metrics.serveAt(Address.parse(metricsAddress))) {
+      if (database != null) {
+        return followInto(api, DatabaseUrl.parse(database), selection);
+      }
+      try (FeedFolder files = new FeedFolder(requireNonNull(folder), selection)) {
+        return follow(api, files);
+      }
     }
   }
 
@@ -72,7 +86,7 @@ public final class FeedCommand extends RemoteCommand {
       try (FeedDatabase tables = new FeedDatabase(url, selection)) {
         return follow(api, tables);
       } catch (FeedDatabase.Interrupted e) {
-        if (once || !isRunning) {
+        if ((once && !e.isDeadlock) || !isRunning) {
           throw e;
         }
         pauseAfter(e);
@@ -81,7 +95,7 @@ public final class FeedCommand extends RemoteCommand {
   }
 
   private JsonNode follow(Api api, FeedSink sink) throws IOException {
-    long rows = 0;
+    long uncommitted = 0;
     long dueNanos = System.nanoTime();
     Instant beganHere = Instant.now();
     Instant began = null;
@@ -96,14 +110,17 @@ public final class FeedCommand extends RemoteCommand {
       // A node of 0.6.0 does not tell the cluster's time.
       boolean ends = once && Instant.parse(through).isAfter(began == null ? beganHere : began);
       sink.append(page.path("rows"));
-      rows += page.path("rows").size();
-      if (ends || System.nanoTime() - dueNanos >= 0 || sink.isFull()) {
+      uncommitted += page.path("rows").size();
+      if (ends) {
         sink.commit(cursor, through);
+        return Api.body().put("rows", metrics.rows() + uncommitted).put("complete_through", through);
+      } else if (System.nanoTime() - dueNanos >= 0 || sink.isFull()) {
+        long rows = uncommitted;
+        sink.commitSoon(cursor, through, () -> metrics.noteStored(rows, Instant.parse(through)));
+        uncommitted = 0;
         dueNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(everySeconds);
       }
-      if (ends) {
-        return Api.body().put("rows", rows).put("complete_through", through);
-      } else if (!hasMore) {
+      if (!hasMore) {
         Api.pause(POLL_MS);
       }
       page = readPatiently(api, cursor);

@@ -1,112 +1,65 @@
 package io.tallyhall.cli.remote;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.tallyhall.api.FeedSelection;
 import java.io.IOException;
-import java.io.InputStream;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tables of {@code tallyhall feed --into}. A page's rows and its cursor are one transaction.
+ * One connection is too slow, so several insert pages at once, and commit them in their order.
  */
 final class FeedDatabase implements FeedSink {
   /** The follower should begin again from the stored cursor, which a failover may have set back. */
   static final class Interrupted extends IOException {
     private static final long serialVersionUID = 1;
 
-    private Interrupted(String message, @Nullable Throwable cause) {
+    /** Followers that overlap can meet in one, and the other then goes on. */
+    final boolean isDeadlock;
+
+    private Interrupted(String message, SQLException cause) {
       super(message, cause);
+      isDeadlock = "40P01".equals(cause.getSQLState());
     }
   }
 
   /** A lost connection, a rollback, a lack of resources, a shutdown, or a standby. */
   private static final String PASSING_STATES = "(08|40|53|57)...|25006";
 
-  private static final String INSERT =
-      """
-      insert into tallyhall.line_items
-      select id, type, workspace, key, decided_at, subject, member, coalesce(labels, '{}'), amounts
-      from json_to_recordset(?::json) as given (
-        id text, type text, workspace text, key text, decided_at timestamptz,
-        subject text, member text, labels jsonb, amounts jsonb)
-      on conflict (id) do nothing
-      """;
+  /** See journal/feed-into-postgresql.md. */
+  private static final int CONNECTIONS = 4;
 
-  private static final String MOVE_CURSOR =
-      """
-      update tallyhall.feed_cursors set cursor = ?, complete_through = ?::timestamptz
-      where workspace = ? and part = ? and cursor is not distinct from ?
-      """;
+  private final List<FeedConnection> connections = new ArrayList<>();
+  private final Queue<Future<?>> underWay = new ArrayDeque<>();
 
-  private final Connection connection;
-  private final String workspace;
-  private final String part;
-  private final ArrayNode appended = Api.JSON.createArrayNode();
+  /** Pages are numbered from here, apart from those of other followers. */
+  private final long firstPage = ThreadLocalRandom.current().nextLong(1L << 32, 1L << 62);
+
+  private long nextPage = firstPage;
+  private ArrayNode appended = Api.JSON.createArrayNode();
   private @Nullable String cursor;
 
   FeedDatabase(DatabaseUrl url, FeedSelection selection) throws IOException {
-    workspace = requireNonNullElse(selection.workspace(), "");
-    part = selection.part() + "/" + selection.parts();
     try {
-      connection = url.connect();
-    } catch (SQLException e) {
-      throw failure(e);
-    }
-    try {
-      connection.setAutoCommit(false);
-      createTables();
-      readCursor();
-      connection.commit();
+      while (connections.size() < CONNECTIONS) {
+        connections.add(new FeedConnection(url, selection));
+      }
+      cursor = connections.getFirst().setUp();
     } catch (SQLException e) {
       close();
       throw failure(e);
-    }
-  }
-
-  /** Only the first run needs the right to create them. */
-  private void createTables() throws SQLException, IOException {
-    try (Statement sql = connection.createStatement();
-        InputStream schema = requireNonNull(FeedDatabase.class.getResourceAsStream("feed.sql"))) {
-      // Parts may start together.
-      sql.execute("select pg_advisory_xact_lock(hashtext('tallyhall feed'))");
-      if (!isTrue(sql, "select current_setting('server_encoding') = 'UTF8'")) {
-        throw new SQLException("the database must have the encoding UTF8, as names and keys do");
-      } else if (!isTrue(
-          sql,
-          "select exists (select from pg_tables where (schemaname, tablename) = ('tallyhall', 'feed_cursors'))")) {
-        sql.execute(new String(schema.readAllBytes(), UTF_8));
-      }
-    }
-  }
-
-  private static boolean isTrue(Statement sql, String question) throws SQLException {
-    try (ResultSet answer = sql.executeQuery(question)) {
-      return answer.next() && answer.getBoolean(1);
-    }
-  }
-
-  private void readCursor() throws SQLException {
-    try (PreparedStatement read =
-        connection.prepareStatement(
-            """
-            insert into tallyhall.feed_cursors (workspace, part) values (?, ?)
-            on conflict (workspace, part) do update set part = excluded.part returning cursor
-            """)) {
-      read.setString(1, workspace);
-      read.setString(2, part);
-      try (ResultSet row = read.executeQuery()) {
-        cursor = row.next() ? row.getString(1) : null;
-      }
     }
   }
 
@@ -116,7 +69,8 @@ final class FeedDatabase implements FeedSink {
   }
 
   @Override
-  public void append(JsonNode rows) {
+  public void append(JsonNode rows) throws IOException {
+    awaitAllBut(CONNECTIONS);
     rows.forEach(appended::add);
   }
 
@@ -127,34 +81,60 @@ final class FeedDatabase implements FeedSink {
 
   @Override
   public void commit(String next, String completeThrough) throws IOException {
-    try (PreparedStatement move = connection.prepareStatement(MOVE_CURSOR);
-        PreparedStatement insert = connection.prepareStatement(INSERT)) {
-      move.setString(1, next);
-      move.setString(2, completeThrough);
-      move.setString(3, workspace);
-      move.setString(4, part);
-      move.setString(5, cursor);
-      if (move.executeUpdate() != 1) {
-        throw new Interrupted(
-            "its cursor in the database has changed; is another tallyhall feed running?", null);
-      }
-      insert.setString(1, Api.JSON.writeValueAsString(appended));
-      insert.executeUpdate();
-      connection.commit();
-    } catch (SQLException e) {
-      throw failure(e);
-    }
-    cursor = next;
-    appended.removeAll();
+    commitSoon(next, completeThrough, () -> {});
+    awaitAllBut(0);
   }
 
   @Override
-  public void close() throws IOException {
+  public void commitSoon(String next, String completeThrough, Runnable committed)
+      throws IOException {
+    // The first page goes alone, so that a run gets further than the last even if two share a row.
+    awaitAllBut(nextPage == firstPage + 1 ? 0 : CONNECTIONS - 1);
+    long page = nextPage++;
+    FeedConnection connection = connections.get((int) (page % CONNECTIONS));
     try {
-      connection.close();
+      connection.begin(page);
     } catch (SQLException e) {
       throw failure(e);
     }
+    ArrayNode rows = appended;
+    String from = cursor;
+    var storing =
+        new FutureTask<>(
+            () -> {
+              try {
+                connection.insert(Api.JSON.writeValueAsString(rows));
+                connection.commitAfter(page - 1, from, next, completeThrough);
+              } catch (SQLException | IOException | RuntimeException | Error e) {
+                // The next page waits for this transaction's end.
+                connection.abort();
+                throw e;
+              }
+              committed.run();
+              return page;
+            });
+    underWay.add(storing);
+    Thread.ofPlatform().daemon().name("feed-page").start(storing);
+    appended = Api.JSON.createArrayNode();
+    cursor = next;
+  }
+
+  /** Also takes the pages that have ended. The oldest failure is the cause of any others. */
+  private void awaitAllBut(int pages) throws IOException {
+    while (underWay.size() > pages || (!underWay.isEmpty() && underWay.element().isDone())) {
+      try {
+        underWay.remove().get();
+      } catch (InterruptedException e) {
+        throw Api.interrupted(e);
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof SQLException cause ? failure(cause) : new IOException(e);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    connections.forEach(FeedConnection::abort);
   }
 
   private static IOException failure(SQLException e) {

@@ -17,4 +17,15 @@ interface FeedSink extends Closeable {
 
   /** {@code next} must follow the last row that was appended. */
   void commit(String next, String completeThrough) throws IOException;
+
+  /**
+   * The same, but it may return first, and then a later call throws its failure.
+   *
+   * @param committed is run on any thread
+   */
+  default void commitSoon(String next, String completeThrough, Runnable committed)
+      throws IOException {
+    commit(next, completeThrough);
+    committed.run();
+  }
 }

@@ -2,7 +2,7 @@
 create schema if not exists tallyhall;
 
 create table tallyhall.line_items (
-  id text collate "C" primary key,
+  id text collate "C" not null,
   type text not null,
   workspace text not null,
   key text not null,
@@ -10,11 +10,10 @@ create table tallyhall.line_items (
   subject text,
   member text,
   labels jsonb not null,
-  amounts jsonb not null
+  amounts jsonb not null,
+  -- An id always comes with the same time. With that first, new rows touch only the index's end.
+  primary key (decided_at, id)
 );
-
--- Rows arrive roughly in order of time, so this costs almost nothing.
-create index on tallyhall.line_items using brin (decided_at) with (autosummarize = on);
 
 -- One row for each follower. The workspace is empty if it follows all of them.
 create table tallyhall.feed_cursors (
