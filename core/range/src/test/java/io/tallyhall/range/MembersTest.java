@@ -54,8 +54,12 @@ class MembersTest {
     assertThat(subjects.subjects()).isEmpty();
 
     assertThat(rig.ask(WorkspaceChange.delete(Rig.SHOP, true, 0)).status()).isEqualTo(Status.OK);
-    rig.skipTo(Rig.START_MS + TimeUnit.DAYS.toMillis(100));
-    rig.pass(5_000);
+    for (int hour = 0; hour < 60; hour++) {
+      rig.skipTo(rig.millis() + TimeUnit.HOURS.toMillis(1));
+      rig.ask(OF_ANN);
+      rig.pass(1_000);
+    }
+    assertThat(rig.ask(OF_ANN).status()).isEqualTo(Status.NOT_FOUND);
     limitEachMember();
     assertThat(listed()).isEmpty();
   }
