@@ -11,6 +11,7 @@ public final class Rules {
   public static final int MAX_OWNER_BYTES = 64;
   public static final int MAX_NAME_LENGTH = 64;
   public static final int MAX_METERS_PER_REQUEST = 64;
+
   /** In one call's overrides. Each subject has a ticket of its own, and all must fit a header. */
   public static final int MAX_OVERRIDDEN_SUBJECTS = 250;
 

@@ -1,11 +1,8 @@
 package io.tallyhall.wire;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.ListMembers;
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
@@ -15,6 +12,9 @@ import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Overrides, and reads of subjects' counters. */
@@ -104,7 +104,8 @@ final class SubjectCodec implements FeatureCodec {
   }
 
   private static void writeOverrides(Map<String, Long> sizes, ByteWriter out) {
-    out.list(List.copyOf(sizes.entrySet()), (it, to) -> to.string(it.getKey()).varint(it.getValue()));
+    out.list(
+        List.copyOf(sizes.entrySet()), (it, to) -> to.string(it.getKey()).varint(it.getValue()));
   }
 
   @Override

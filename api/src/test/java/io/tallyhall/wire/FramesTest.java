@@ -3,7 +3,6 @@ package io.tallyhall.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
@@ -18,6 +17,7 @@ import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Party;

@@ -2,10 +2,10 @@ package io.tallyhall.cli.remote;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.server.net.Address;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.ReadFeed;
+import io.tallyhall.server.net.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -113,7 +113,9 @@ public final class FeedCommand extends RemoteCommand {
       uncommitted += page.path("rows").size();
       if (ends) {
         sink.commit(cursor, through);
-        return Api.body().put("rows", metrics.rows() + uncommitted).put("complete_through", through);
+        return Api.body()
+            .put("rows", metrics.rows() + uncommitted)
+            .put("complete_through", through);
       } else if (System.nanoTime() - dueNanos >= 0 || sink.isFull()) {
         long rows = uncommitted;
         sink.commitSoon(cursor, through, () -> metrics.noteStored(rows, Instant.parse(through)));

@@ -87,7 +87,9 @@ final class FeedConnection {
     begin(Long.toString(page));
   }
 
-  /** Whatever the database's default is, a statement must see what ended while a lock was awaited. */
+  /**
+   * Whatever the database's default is, a statement must see what ended while a lock was awaited.
+   */
   private void begin(String lock) throws SQLException {
     try (Statement sql = connection.createStatement()) {
       sql.execute(

@@ -27,7 +27,8 @@ final class FeedMetrics {
         .name("tallyhall_feed_lag_seconds")
         .help("Time since the instant before which every row is stored")
         .callback(
-            lag -> lag.call(Math.max(0, System.currentTimeMillis() - completeThroughMs.get()) / 1e3))
+            lag ->
+                lag.call(Math.max(0, System.currentTimeMillis() - completeThroughMs.get()) / 1e3))
         .register(registry);
   }
 

@@ -31,7 +31,9 @@ import picocli.CommandLine.Parameters;
     })
 public final class SubjectsCommand {
   private static String subjectPath(String workspace, Party party) {
-    return Api.workspacePath(workspace) + "/subjects/" + Api.encode(requireNonNull(party.subject()));
+    return Api.workspacePath(workspace)
+        + "/subjects/"
+        + Api.encode(requireNonNull(party.subject()));
   }
 
   abstract static class OnSubject extends RemoteCommand {

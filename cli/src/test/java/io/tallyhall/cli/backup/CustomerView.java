@@ -1,6 +1,5 @@
 package io.tallyhall.cli.backup;
 
-import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedPage;
@@ -8,6 +7,7 @@ import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadFeed;
@@ -80,11 +80,18 @@ final class CustomerView {
         next = page.next()) {
       page.holds().forEach(hold -> seen.put("hold " + hold, "open"));
     }
-    if (cluster.ask(new ListMembers(workspace, Party.of("ann"), 10)) instanceof Answer.Members page) {
+    if (cluster.ask(new ListMembers(workspace, Party.of("ann"), 10))
+        instanceof Answer.Members page) {
       seen.put("overrides of ann", page.subjectOverrides());
       page.members().stream()
-          .filter(it -> !it.overrides().isEmpty() || it.usage().stream().anyMatch(row -> row.used() > 0))
-          .forEach(it -> seen.put("member " + it.name(), List.of(it.usage().stream().map(LimitUsage::used).toList(), it.overrides())));
+          .filter(
+              it ->
+                  !it.overrides().isEmpty() || it.usage().stream().anyMatch(row -> row.used() > 0))
+          .forEach(
+              it ->
+                  seen.put(
+                      "member " + it.name(),
+                      List.of(it.usage().stream().map(LimitUsage::used).toList(), it.overrides())));
     }
     Map<String, Long> history = new TreeMap<>();
     var read = new ReadHistory(workspace, ReadHistory.Step.HOUR, List.of("model"));

@@ -12,7 +12,6 @@ import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
-import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
@@ -42,7 +41,8 @@ final class RandomCustomer extends RandomWorkspace {
   static final String METER = "t";
   static final List<String> NAMES = List.of("main", "extra");
   private static final List<Party> SUBJECTS = List.of(Party.of("ann"), Party.of("bob"));
-  private static final List<Party> MEMBERS = List.of(Party.of("ann", "phone"), Party.of("ann", "desk"));
+  private static final List<Party> MEMBERS =
+      List.of(Party.of("ann", "phone"), Party.of("ann", "desk"));
   static final long LONGEST_HOLD_MS = 90_000;
   static final long CLOCK_ERROR_MS = 50;
 

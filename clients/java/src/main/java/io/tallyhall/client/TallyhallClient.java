@@ -3,9 +3,6 @@ package io.tallyhall.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.ArrayList;
-import io.tallyhall.api.Rules;
-import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
@@ -16,6 +13,7 @@ import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
@@ -32,6 +30,7 @@ import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.SubjectKey;
@@ -43,6 +42,7 @@ import io.tallyhall.routing.Resender;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -441,7 +441,12 @@ public final class TallyhallClient implements AutoCloseable {
         "two overrides have the same subject, member and name");
     List<Answer> answers = new ArrayList<>();
     for (int from = 0; from < requests.size(); from += OVERRIDES_AT_ONCE) {
-      requests.stream().skip(from).limit(OVERRIDES_AT_ONCE).map(this::sendAsync).toList().forEach(it -> answers.add(await(() -> it)));
+      requests.stream()
+          .skip(from)
+          .limit(OVERRIDES_AT_ONCE)
+          .map(this::sendAsync)
+          .toList()
+          .forEach(it -> answers.add(await(() -> it)));
     }
     return answers;
   }

@@ -3,7 +3,6 @@ package io.tallyhall.range;
 import static io.tallyhall.api.Rules.MAX_AMOUNT;
 import static io.tallyhall.range.Rig.SHOP;
 
-import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.CallNumber;
@@ -13,6 +12,7 @@ import io.tallyhall.api.Field;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.Omitted;
 import io.tallyhall.api.Party;
@@ -384,7 +384,10 @@ final class FuzzedCalls {
       case 5 ->
           new Request.ReadUsage(SHOP, null, true, new UsageWindow(nowMs - 5 * spanMs, nowMs, ""));
       case 6 -> new ReadSubject(SHOP, Party.of("ann", dice.chance(50) ? "x" : null), atMs);
-      case 7 -> atMs == null ? new ListSubjects(SHOP, home, 10) : new ListMembers(SHOP, Party.of("ann"), 10);
+      case 7 ->
+          atMs == null
+              ? new ListSubjects(SHOP, home, 10)
+              : new ListMembers(SHOP, Party.of("ann"), 10);
       case 8 -> new Request.ListGrants(SHOP, dice.pick(names));
       case 9 -> new Request.ListHolds(SHOP, home, 10, true);
       case 10 -> dice.pick(new Request.ListLimits(SHOP), new Request.FindGrants(SHOP, "welcome"));

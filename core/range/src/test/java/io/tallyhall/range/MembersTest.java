@@ -3,7 +3,6 @@ package io.tallyhall.range;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.TimeUnit;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.ListMembers;
@@ -17,6 +16,7 @@ import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** The list of members across an upgrade and a purge. {@link SubjectsModelTest} has the rest. */
@@ -50,7 +50,8 @@ class MembersTest {
     rig.clusterFormat = 8;
     limitEachMember();
     charge("a", "phone", 1);
-    var subjects = (Answer.Subjects) rig.ask(new ListSubjects(Rig.SHOP, Position.home(Rig.SHOP), 9));
+    var subjects =
+        (Answer.Subjects) rig.ask(new ListSubjects(Rig.SHOP, Position.home(Rig.SHOP), 9));
     assertThat(subjects.subjects()).isEmpty();
 
     assertThat(rig.ask(WorkspaceChange.delete(Rig.SHOP, true, 0)).status()).isEqualTo(Status.OK);

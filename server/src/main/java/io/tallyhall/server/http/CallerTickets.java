@@ -1,6 +1,5 @@
 package io.tallyhall.server.http;
 
-import java.util.stream.IntStream;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -10,6 +9,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Lets an HTTP caller hold the ticket of its change itself. Then nothing between it and this node,

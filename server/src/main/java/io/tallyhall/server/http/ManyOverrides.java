@@ -95,7 +95,8 @@ final class ManyOverrides {
       call.reply(Responses.of(retry));
     } else {
       String message = "only some of the overrides may have been made; resend them all";
-      call.reply(Responses.of(new Answer.Retry(Status.UNKNOWN, message, retry.retryAfterMs(), null)));
+      call.reply(
+          Responses.of(new Answer.Retry(Status.UNKNOWN, message, retry.retryAfterMs(), null)));
     }
   }
 

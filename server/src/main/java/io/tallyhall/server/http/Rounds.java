@@ -35,7 +35,8 @@ final class Rounds {
 
   /**
    * The answers are in the order of the requests, of which there must be one. They end early once
-   * they are enough, or have a {@link Answer.Retry}: a range that is away would hold up every round.
+   * they are enough, or have a {@link Answer.Retry}: a range that is away would hold up every
+   * round.
    */
   static void ask(
       HttpCall call,

@@ -1,14 +1,14 @@
 package io.tallyhall.server.http;
 
-import io.tallyhall.wire.RequestCodec;
-import io.tallyhall.api.Status;
-import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.SetOverride;
+import io.tallyhall.api.Status;
+import io.tallyhall.wire.RequestCodec;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +66,8 @@ final class SubjectEndpoints {
     call.ask(
         first.from(WorkspaceEndpoints.cursor(call, first.position())),
         answer ->
-            call.reply(Responses.of(RequestCodec.isUnknownRequest(answer) ? awaitsUpgrade : answer)));
+            call.reply(
+                Responses.of(RequestCodec.isUnknownRequest(answer) ? awaitsUpgrade : answer)));
   }
 
   private static void list(HttpCall call) {

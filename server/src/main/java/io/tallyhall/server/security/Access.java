@@ -1,7 +1,7 @@
 package io.tallyhall.server.security;
 
-import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PlanChange;

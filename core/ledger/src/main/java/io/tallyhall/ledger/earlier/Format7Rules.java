@@ -1,15 +1,15 @@
 package io.tallyhall.ledger.earlier;
 
-import io.tallyhall.ledger.limits.LimitSet;
-import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.rules.ReportedExcesses;
 import io.tallyhall.ledger.state.LedgerState;
+import io.tallyhall.ledger.subjects.SubjectRow;
 
 /** Cluster format 7, of release 0.7. Its other differences are where the rules ask for format 8. */
 class Format7Rules extends EarlyEntryRules {
