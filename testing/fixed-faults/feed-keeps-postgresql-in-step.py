@@ -31,7 +31,7 @@ create function hinder() returns trigger language plpgsql as $$
 declare page bigint := nextval('pages');
 begin
   if page % 3 = 0 then perform pg_sleep(1.2); end if;
-  if page % 9 = 0 then raise serialization_failure; end if;
+  if page % 9 = 0 then raise deadlock_detected; end if;
   return null;
 end $$;
 create trigger hinder after insert on tallyhall.line_items execute function hinder()
@@ -112,7 +112,9 @@ def final_rows(first: str, last: str) -> list[dict]:
 def compare(rows: list[dict], when: str) -> None:
     by_subject: Counter[str] = Counter()
     for row in rows:
-        invoice = f"tallyhall.invoice_by_subject('acme', '{row['period_start']}', '{row['period_end']}')"
+        invoice = (
+            f"tallyhall.invoice_by_subject('acme', '{row['period_start']}', '{row['period_end']}')"
+        )
         lines = ask(f"select subject, billed, refunded from {invoice}")
         by_subject.update({subject: int(amount) for subject, amount, _ in lines})
         sums = [sum(int(line[column]) for line in lines) for column in (1, 2)]
@@ -172,7 +174,8 @@ wait_for_both()
 compare(rows, "after the kills")
 if not eventually(lambda: lag_of(1) < time.time() - caught_up_from + 0.5, 300):
     verdict("the lag stays high though the follower has caught up", True)
-ask("drop function hinder cascade")
+# Its second page meets a deadlock, which even `--once` must try again.
+ask("select setval('pages', 7)")
 again = tallyhall("feed", "--into", DATABASE, "--url", url(0), "--once")
 require(again.returncode == 0, f"a follower of all rows failed: {again.stderr}")
 compare(rows, "after a follower of all rows")

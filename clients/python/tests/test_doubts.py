@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 from script import LOST, ONE, Script, table
-from tallyhall import Answer
+from tallyhall import Answer, Override
 from test_joins import body_of
 
 CASES = [
@@ -21,6 +21,8 @@ ARGUMENTS: dict[str, list[Any]] = {
     "report": ["w", "k", ONE],
     "put_limit": ["w", "tokens", 1, "day"],
     "take_back": ["w", "tokens", "k"],
+    "override_limits": ["w", [Override("tokens", 1, "ann")]],
+    "members": ["w", "ann"],
     "put_plan": ["w", {}],
     "history": ["w", "day"],
     "feed": [],

@@ -21,6 +21,8 @@ const ARGUMENTS = {
   put_limit: ["w", "tokens", { limit: 1, period: "day" }],
   delete_limit: ["w", "tokens"],
   override_limit: ["w", ANN, "tokens", 1],
+  override_limits: ["w", [{ ...ANN, name: "tokens", limit: 1 }]],
+  members: ["w", "ann"],
   subject_usage: ["w", ANN],
   put_plan: ["w", {}],
   put_workspace: ["w", {}],

@@ -6,6 +6,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
@@ -77,7 +78,7 @@ class DoubtsTest {
       case "take_back" -> new Request.TakeBack("w", "tokens", "k");
       case "put_limit" -> new Request.PutLimit("w", "tokens", DAILY, 1, null, 1);
       case "delete_limit" -> new Request.DeleteLimit("w", "tokens", null, 1);
-      case "override_limit" -> new SetOverride("w", ANN, "tokens", 1L, 1);
+      case "override_limit", "override_limits" -> new SetOverride("w", ANN, "tokens", 1L, 1);
       case "put_plan" -> PlanChange.put(Plan.of("p", new PlanLimit("tokens", DAILY, 1)), false, 1);
       case "apply_plan" -> PlanChange.apply("p", 1);
       case "delete_plan" -> PlanChange.delete("p", 1);
@@ -87,6 +88,7 @@ class DoubtsTest {
       case "history" -> new ReadHistory("w", ReadHistory.Step.DAY, List.of());
       case "usage" -> new Request.ReadUsage("w", null);
       case "subject_usage" -> new ReadSubject("w", ANN, null);
+      case "members" -> new ListMembers("w", Party.of("ann"), 1);
       case "subjects" -> new ListSubjects("w", Position.home("w"), 1);
       case "limits" -> new Request.ListLimits("w");
       case "grants" -> new Request.ListGrants("w", "tokens");

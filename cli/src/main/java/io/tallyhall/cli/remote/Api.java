@@ -89,6 +89,10 @@ final class Api {
     return run(new Call(Call.Kind.READ, "GET", path, Map.of(), null));
   }
 
+  JsonNode get(String path, Call.Parser parser) throws IOException {
+    return run(new Call(Call.Kind.READ, "GET", path, Map.of(), null, parser));
+  }
+
   /** A read that has a body. */
   JsonNode read(String path, JsonNode body) throws IOException {
     return run(new Call(Call.Kind.READ, "POST", path, Map.of(), body));

@@ -1,6 +1,7 @@
 package io.tallyhall.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,13 +12,27 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP request, which may be sent several times. */
 record Call(
-    Kind kind, String method, String path, Map<String, String> headers, @Nullable JsonNode body) {
+    Kind kind,
+    String method,
+    String path,
+    Map<String, String> headers,
+    @Nullable JsonNode body,
+    Parser parser) {
   static final String TICKET_HEADER = "Tallyhall-Ticket";
   static final String KEY_HEADER = "Idempotency-Key";
 
   private static final Pattern NAMES =
       Pattern.compile(
           "/v1/workspaces/(?<workspace>[^/?]+)(/subjects/(?<subject>[^/?]+)(/members/(?<member>[^/?]+))?)?.*");
+
+  interface Parser {
+    JsonNode parse(byte[] answer) throws IOException;
+  }
+
+  Call(
+      Kind kind, String method, String path, Map<String, String> headers, @Nullable JsonNode body) {
+    this(kind, method, path, headers, body, Api.JSON::readTree);
+  }
 
   /**
    * The same call with its names in the query, if a proxy could refuse the name in a path: nginx
@@ -43,7 +58,7 @@ record Call(
     }
     return moved.equals(path)
         ? Optional.empty()
-        : Optional.of(new Call(kind, method, moved, headers, body));
+        : Optional.of(new Call(kind, method, moved, headers, body, parser));
   }
 
   /** Without one, a repeat is made again, and only its ticket can order it. */
@@ -55,7 +70,7 @@ record Call(
     Map<String, String> all = new HashMap<>(headers);
     all.put(TICKET_HEADER, ticket);
     all.put("Prefer", "ticket-ok");
-    return new Call(kind, method, path, all, body);
+    return new Call(kind, method, path, all, body, parser);
   }
 
   enum Kind {

@@ -198,7 +198,7 @@ final class Endpoints {
     }
     AttemptResult foreign = lost(url, "HTTP " + response.getCode() + " without Tallyhall's JSON");
     try {
-      JsonNode answer = Api.JSON.readTree(body);
+      JsonNode answer = call.parser().parse(body);
       String word = answer.path("status").asText();
       String ticket = answer.path("ticket").asText();
       if (WITH_TICKETS.contains(word) && ticket.matches("\\d+")) {

@@ -158,7 +158,8 @@ public final class FeedCommand extends RemoteCommand {
                 + "&part="
                 + part
                 + (workspace == null ? "" : "&workspace=" + Api.encode(workspace))
-                + (cursor == null ? "" : "&cursor=" + Api.encode(cursor)));
+                + (cursor == null ? "" : "&cursor=" + Api.encode(cursor)),
+            database == null ? Api.JSON::readTree : UnparsedRows::parse);
     if (!page.path("rows").isArray() || !page.path("next_cursor").isTextual()) {
       throw new IOException("the answer has no rows; is --url a Tallyhall node?");
     }
