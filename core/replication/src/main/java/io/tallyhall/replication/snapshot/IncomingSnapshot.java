@@ -41,6 +41,8 @@ final class IncomingSnapshot {
 
     void lacksRoom(long group, Shortage.Resource resource);
 
+    void makeRoomFor(long group, SnapshotHeader header);
+
     boolean install(long group, long snapshot, SnapshotHeader header, AppliedState state);
   }
 
@@ -213,6 +215,7 @@ final class IncomingSnapshot {
     }
     if (failure instanceof RecordImport.NoRoomException refusal) {
       destination.lacksRoom(offer.group(), refusal.resource());
+      destination.makeRoomFor(offer.group(), requireNonNull(header));
     } else if (failure instanceof Disk.FullException) {
       destination.lacksRoom(offer.group(), Shortage.Resource.DISK);
     }

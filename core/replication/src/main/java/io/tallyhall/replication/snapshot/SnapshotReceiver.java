@@ -183,6 +183,23 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     }
   }
 
+  /**
+   * A whole copy need not fit beside the records that it replaces. The range has committed an entry
+   * that this replica lacks, so a majority without it has all that it gives up.
+   */
+  @Override
+  public void makeRoomFor(long group, SnapshotHeader header) {
+    LocalReplica replica = replicas.get(group);
+    Bounds own = replica == null ? null : replica.positions();
+    if (replica != null
+        && own != null
+        && header.recordsAfter() == 0
+        && header.last().index() > replica.raft().lastIndex()
+        && host.peers().allReadFormat6()) {
+      host.records().giveUp(own);
+    }
+  }
+
   @Override
   public boolean wants(long group, SnapshotHeader header) {
     LocalReplica replica = replicas.get(group);

@@ -151,7 +151,7 @@ final class Merger {
 
   private Merge begin(Merge.Plan plan) {
     List<RecordFile> inputs = plan.inputs();
-    List<Bounds> dropped = layout.vacateWithin(RecordFile.boundsOf(inputs));
+    List<Bounds> dropped = layout.dropFrom(inputs);
     inputs.forEach(file -> file.beingTrimmed = !dropped.isEmpty());
     Merge merge =
         new Merge(

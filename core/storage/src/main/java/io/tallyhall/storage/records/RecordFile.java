@@ -56,6 +56,9 @@ final class RecordFile {
 
   boolean expired;
 
+  /** Its records here count as lost, and wait to be cut out. Decision thread only. */
+  PositionSet givenUp = PositionSet.NONE;
+
   /** A merge is leaving out some of its records. Decision thread only. */
   boolean beingTrimmed;
 

@@ -96,6 +96,7 @@ public final class RecordImport {
         .overlapping(span.bounds())
         .filter(file -> file.summary.span().overlaps(span))
         .filter(file -> catalog.isSound(file) && !file.beingTrimmed)
+        .filter(file -> file.givenUp.within(span.bounds()).isEmpty())
         .map(file -> file.summary.fingerprint(span))
         .limit(MAX_HELD)
         .toList();

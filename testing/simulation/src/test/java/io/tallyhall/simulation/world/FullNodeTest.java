@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters in which key records use up some nodes' disk or index memory. */
 class FullNodeTest {
@@ -127,25 +126,15 @@ class FullNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it has no room for a second copy of its records",
-      withExceptions = AssertionError.class)
   void aNodeOverHalfFullCatchesUpThoughItsPeersHaveRestarted() {
-    returnTwoThirdsFullToRestartedPeers();
-
-    assertThat(status().underReplicated()).isZero();
-  }
-
-  @Test
-  void itIsNamedStopsNoChargeAndHasCaughtUpOnceItsKeysExpire() {
     Machine small = returnTwoThirdsFullToRestartedPeers();
 
-    assertThat(status().full())
-        .containsExactly(new AdminReply.FullNode(small.name(), "index_memory"));
-    assertThat(charge(100)).isEqualTo(100);
-    cluster.skipTime(30 * 3_600 * SECOND);
-    world.runFor(30 * SECOND);
+    assertThat(status().underReplicated()).isZero();
     assertThat(status().state()).isEqualTo("healthy");
+    assertWithinItsRoom(small);
+    cluster.machines().get(1).kill();
+    world.runFor(5 * SECOND);
+    assertThat(charge(100)).isEqualTo(100);
   }
 
   private Machine returnTwoThirdsFullToRestartedPeers() {
