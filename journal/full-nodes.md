@@ -77,7 +77,6 @@ runs gained 37, 21 and 23 MB. That guess was wrong: the growth was [tiny filters
 ## Left as it is
 
 - A full node keeps its replicas, though other nodes may have room. Moving them would restore the third copy, but would free nothing here until the keys expire.
-- A snapshot may bring records that the node has already. They count twice until they expire, so a node over half full may have to wait for room to catch up.
 
 ## Figures
 

@@ -14,3 +14,26 @@ The goal is that once a fault has passed, no call that still has time stays unde
 | Weaken `/health/ready` | Operators' scripts go by it to restart the next node. |
 
 The pods use the new probe, so Kubernetes' rolling update could no longer be trusted with them. It had [never waited for every pod](bugs/chart-upgrade-stops-a-second-node.md) anyway, and a script replaces it.
+
+## A replica gives up its records for a whole copy
+
+A sender that has restarted no longer knows which records a follower has missed, and sends them all. Unless the files were alike, a node that was over half full had no room for both copies, and stayed behind until its keys expired.
+
+When such a copy is refused, the replica now counts its own records of that range as lost, and its files are rewritten without them. The next attempt fits, and ends the loss as it would after damage.
+It does so only if the range has committed an entry that it lacks. A majority without it then has everything that it gives up. Only files that exist at that moment are marked, so no later record can be dropped.
+
+| Option | Why not |
+|---|---|
+| Set the files aside and join as a new member | That frees no disk, copies every range and not only the one that is behind, and needs the directory. |
+| Remove the voter and add it again | It needs a majority, and the stall matters most when this replica is needed for one. |
+| Store the marks by which a sender knows what was missed | It does not help when the sender was itself filled by a copy. |
+
+A node that is too small even for one copy gives up its records in vain. It is reported as full, as before.
+
+## Sign-ups go by a copy of the default
+
+One side of a cut [must wait](bugs/plans-range-gates-sign-ups.md): the sign-up, or the change of the default. It is now the change, as it is for a split workspace's limits: it is made at once, and acknowledged when every range has logged its copy.
+A sign-up still reads the plans first, so nothing differs while they can be read. Only after a second of silence does it go by the copy.
+
+The copies are sent to stretches of the keyspace that halve with each answer, up to 64 at once. A split gives the copy to each child, and a merge keeps the later one. An apply waits until the copies are current.
+The price is that a change of the default answers `unknown` while any range is unavailable. Withdrawing all copies before a change, which we had thought necessary, would have made sign-ups wait in just that case too.

@@ -191,7 +191,7 @@ def visit_plans(tour: Tour) -> None:
 
 
 def visit_admin(tour: Tour) -> None:
-    for name in ("live", "ready", "readStatus", "listNodes"):
+    for name in ("live", "ready", "serving", "readStatus", "listNodes"):
         tour.call(name, "ok")
     tour.call("initCluster", "ok", {})
     tour.call("split", "ok", {"workspace": tour.workspace, "ways": 2, "pin": True})

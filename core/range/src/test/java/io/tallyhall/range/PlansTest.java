@@ -356,8 +356,8 @@ class PlansTest {
   }
 
   @Test
-  void aFirstCallIsBusyWhileThePlansCannotBeRead() {
-    Rig rig = new Rig();
+  void aFirstCallIsBusyWhileThePlansCannotBeReadAndAnUpgradeAllowsNoCopies() {
+    Rig rig = new Rig(7);
     rig.ask(PlanChange.put(FREE, true, 0));
     rig.delivers = _ -> false;
 

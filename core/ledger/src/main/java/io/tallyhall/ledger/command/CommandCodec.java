@@ -53,6 +53,8 @@ public final class CommandCodec {
       case CHANGE_WORKSPACE -> WorkspaceCommand.read(at, in);
       case CHANGE_PLAN -> new PlanCommand.Asked(PlanChange.read(in));
       case PUT_PLAN_OMITTING -> new PlanCommand.Asked(PlanChange.readOmitting(in));
+      case RENEW_DEFAULT_COPY -> new PlanCommand.RenewCopy();
+      case KEEP_DEFAULT_COPY -> new PlanCommand.KeepCopy(at, DefaultCopy.read(in));
       case PLAN_APPLIED -> new PlanCommand.Applied(in.string(), in.varint(), in.varint());
       case PURGE_ROWS -> new PurgeCommand(at, in.string());
       case BOOK_GRANTS -> new BookCommand(at, in.string(), Units.read(in));

@@ -25,6 +25,22 @@ public sealed interface PlanCommand extends Command.OfPlans {
     }
   }
 
+  /** Brings the copy of the default up to date, in the range that has the plans. */
+  record RenewCopy() implements PlanCommand {
+    @Override
+    public void write(ByteWriter out) {
+      CommandCodec.start(Tag.RENEW_DEFAULT_COPY, home(), out);
+    }
+  }
+
+  /** For the range that owns {@code home}, whichever that is. */
+  record KeepCopy(Position home, DefaultCopy copy) implements PlanCommand {
+    @Override
+    public void write(ByteWriter out) {
+      copy.write(CommandCodec.start(Tag.KEEP_DEFAULT_COPY, home, out));
+    }
+  }
+
   /** Every range has been through that run of an apply. */
   record Applied(String plan, long run, long skipped) implements PlanCommand {
     @Override

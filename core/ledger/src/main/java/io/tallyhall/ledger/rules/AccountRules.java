@@ -149,6 +149,8 @@ final class AccountRules {
       }
       case BookCommand(_, _, Units used) ->
           accounts.edit(account).caps().book(used.budget(), used.amount());
+      case PlanCommand.RenewCopy _ -> ledger.plans().renewCopy(ledger.timeMs());
+      case PlanCommand.KeepCopy keep -> ledger.plans().keep(keep.copy());
       case PlanCommand.Applied done -> ledger.plans().finish(done);
       case Command.Open open -> {
         Account holder = accounts.edit(account);

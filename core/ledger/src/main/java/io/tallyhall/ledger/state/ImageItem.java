@@ -14,7 +14,8 @@ public enum ImageItem {
   LATE_ROW,
   PURGED_PERIODS,
   HISTORY_WITH_PARTS,
-  PARTY_ALERT;
+  PARTY_ALERT,
+  DEFAULT_COPY;
 
   public LedgerPart<?> partOf(LedgerState ledger) {
     return switch (this) {
@@ -22,7 +23,7 @@ public enum ImageItem {
       case HOLD, WAITING_COMMIT -> ledger.holds();
       case PENDING_CLAIMS, VERDICTS, LATE_ROW -> ledger.claims();
       case PURGED_PERIODS -> ledger.purgedPeriods();
-      case PLAN -> ledger.plans();
+      case PLAN, DEFAULT_COPY -> ledger.plans();
       case HISTORY, HISTORY_WITH_PARTS -> ledger.histories();
       case SUBJECT -> ledger.subjects();
       case PARTY_ALERT -> ledger.partyAlerts();

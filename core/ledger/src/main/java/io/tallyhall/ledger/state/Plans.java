@@ -10,6 +10,7 @@ import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanList;
 import io.tallyhall.api.PlanView;
 import io.tallyhall.api.Status;
+import io.tallyhall.ledger.command.DefaultCopy;
 import io.tallyhall.ledger.command.PlanCommand;
 import io.tallyhall.ledger.command.RestoreItem;
 import io.tallyhall.ledger.command.StoredPlan;
@@ -17,11 +18,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster's plans. Only the range that owns {@link PlanChange#POSITION} has any. */
+/** The cluster's plans. Only the range that owns {@link PlanChange#POSITION} has any, but each keeps a copy of the default. */
 public final class Plans implements LedgerPart<Plans> {
   public static final int MAX_PLANS = 256;
 
@@ -31,6 +33,31 @@ public final class Plans implements LedgerPart<Plans> {
 
   /** Counts versions and runs over all plans, so that none repeats after a deletion. */
   private long lastNumber;
+
+  private DefaultCopy copy = DefaultCopy.NONE;
+
+  public DefaultCopy copy() {
+    return copy;
+  }
+
+  /** Only for the range that has the plans. */
+  public boolean isCopyStale() {
+    return !Objects.equals(defaultPlan(), copy.plan());
+  }
+
+  /** By the time, so that no number repeats after a vouch has lost the end of the log. */
+  public void renewCopy(long timeMs) {
+    copy = new DefaultCopy(Math.max(timeMs, copy.number() + 1), defaultPlan(), false);
+  }
+
+  public void keep(DefaultCopy offered) {
+    copy = offered.supersedes(copy) ? offered : copy;
+  }
+
+  private @Nullable Plan defaultPlan() {
+    StoredPlan stored = byName.isEmpty() ? null : theDefault();
+    return stored == null ? null : stored.plan();
+  }
 
   public long lastNumber() {
     return lastNumber;
@@ -179,6 +206,7 @@ public final class Plans implements LedgerPart<Plans> {
   @Override
   public Plans cut(LedgerState ledger, Bounds upper, long generation) {
     Plans moved = new Plans();
+    moved.copy = copy;
     if (upper.contains(PlanChange.POSITION)) {
       items().forEach(moved::add);
       byName.clear();
@@ -190,12 +218,22 @@ public final class Plans implements LedgerPart<Plans> {
   @Override
   public Consumer<ImageWriter> freeze() {
     List<RestoreItem.OfPlan> frozen = items();
-    return image -> frozen.forEach(item -> item.writeFields(image.begin(ImageItem.PLAN)));
+    DefaultCopy frozenCopy = copy;
+    return image -> {
+      frozen.forEach(item -> item.writeFields(image.begin(ImageItem.PLAN)));
+      if (!frozenCopy.equals(DefaultCopy.NONE)) {
+        frozenCopy.write(image.begin(ImageItem.DEFAULT_COPY));
+      }
+    };
   }
 
   @Override
   public void join(ImageItem item, ImageReader image) {
-    add(RestoreItem.OfPlan.readFields(image.get()));
+    if (item == ImageItem.DEFAULT_COPY) {
+      keep(DefaultCopy.read(image.get()));
+    } else {
+      add(RestoreItem.OfPlan.readFields(image.get()));
+    }
   }
 
   @Override
@@ -207,7 +245,8 @@ public final class Plans implements LedgerPart<Plans> {
 
   @Override
   public long heapBytes() {
-    long limits = 0;
+    Plan copied = copy.plan();
+    long limits = copied == null ? 0 : copied.limits().size();
     for (StoredPlan stored : byName.values()) {
       limits += stored.plan().limits().size();
     }

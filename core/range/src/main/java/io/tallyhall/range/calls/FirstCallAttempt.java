@@ -16,7 +16,7 @@ final class FirstCallAttempt extends KeyAttempt implements PlanFetcher.Waiter {
   }
 
   void begin() {
-    calls.plans.defaultPlan().fetch(this);
+    calls.plans.defaultPlan().fetch(attempt.position().firstOfWorkspace(), this);
   }
 
   /** A call that the plan would answer {@code no_limit} or {@code invalid} changes nothing. */

@@ -31,6 +31,9 @@ public final class Waits {
     CENSUS_READER(1_000, 3),
     /** A call that needs a plan: for the question under way, and for its own. */
     PLAN(1_000, 3),
+    /** A change of the default plan, for all ranges. */
+    DEFAULT_SPREAD(3_000, 8),
+
     /** The least time before a census is begun anew. */
     CENSUS_ROUND(1_000, 2),
     /** A split for the pending claims, at its first try. */

@@ -6,6 +6,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.command.DefaultCopy;
 import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.command.WorkspaceCommand;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -34,8 +35,31 @@ public final class DefaultPlan {
     this.proposer = proposer;
   }
 
-  public void fetch(PlanFetcher.Waiter waiter) {
-    fetcher.fetch(PlanMessage.THE_DEFAULT, waiter);
+  /** While the plans cannot be read, a workspace's home goes by its range's copy. */
+  public void fetch(Position home, PlanFetcher.Waiter waiter) {
+    fetcher.fetch(
+        PlanMessage.THE_DEFAULT,
+        new PlanFetcher.Waiter() {
+          @Override
+          public void fetched(@Nullable Plan plan) {
+            waiter.fetched(plan);
+          }
+
+          @Override
+          public void refuse(String reason) {
+            DefaultCopy copy = term.ledger().plans().copy();
+            if (copy.equals(DefaultCopy.NONE) || !term.pipeline().owns(home)) {
+              waiter.refuse(reason);
+            } else {
+              waiter.fetched(copy.plan());
+            }
+          }
+
+          @Override
+          public void startOver() {
+            waiter.startOver();
+          }
+        });
   }
 
   /** {@code then} gets a refusal, or null if its call should start over. */
@@ -66,6 +90,7 @@ public final class DefaultPlan {
   /** The other range's caller sends its call again, so nothing is answered here. */
   void receive(PlanMessage.Enrol enrol, Position home) {
     fetch(
+        home,
         new PlanFetcher.Waiter() {
           @Override
           public void fetched(@Nullable Plan plan) {

@@ -5,6 +5,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.command.DefaultCopy;
 import org.jspecify.annotations.Nullable;
 
 /** What ranges tell each other about plans. Whoever waits for an answer repeats its message. */
@@ -34,6 +35,12 @@ sealed interface PlanMessage {
   /** Asks the home of a workspace that was split before it had limits to give it the default. */
   record Enrol(String workspace) implements PlanMessage {}
 
+  /** Asks the range at the addressed position to log its copy of the default. */
+  record Keep(DefaultCopy copy) implements PlanMessage {}
+
+  /** The homes of the hashes from {@code first} to {@code last} have that copy, or a later one. */
+  record Kept(long number, long first, long last) implements PlanMessage {}
+
   default byte[] encode() {
     ByteWriter out = new ByteWriter().u8(MARK);
     switch (this) {
@@ -46,6 +53,8 @@ sealed interface PlanMessage {
       case Progress it ->
           out.u8(3).varint(it.id).optional(it.next, Position::write).varint(it.skipped);
       case Enrol it -> out.u8(4).string(it.workspace);
+      case Keep it -> it.copy.write(out.u8(5));
+      case Kept it -> out.u8(6).varint(it.number).fixed64(it.first).fixed64(it.last);
     }
     return out.toArray();
   }
@@ -59,6 +68,8 @@ sealed interface PlanMessage {
       case 2 -> new Apply(in.varint(), Plan.read(in));
       case 3 -> new Progress(in.varint(), in.optional(Position::read), in.varint());
       case 4 -> new Enrol(in.string());
+      case 5 -> new Keep(DefaultCopy.read(in));
+      case 6 -> new Kept(in.varint(), in.fixed64(), in.fixed64());
       default ->
           throw new MalformedException("this message about plans is unknown to this release");
     };

@@ -16,6 +16,7 @@ public final class PlanWork {
   private final PlanFetcher fetcher;
   private final WorkspaceProposer proposer;
   private final DefaultPlan defaultPlan;
+  private final DefaultSpreader spreader;
   private final PlanApplier applier;
   private final CreditProposer credits;
   private final DueChanges due;
@@ -27,6 +28,7 @@ public final class PlanWork {
     fetcher = new PlanFetcher(term);
     proposer = new WorkspaceProposer(term, escrow);
     defaultPlan = new DefaultPlan(term, fetcher, proposer);
+    spreader = new DefaultSpreader(term);
     applier = new PlanApplier(term);
     credits = new CreditProposer(term, escrow);
     due = new DueChanges(term, proposer, credits, new WalletProposer(term, escrow));
@@ -46,6 +48,10 @@ public final class PlanWork {
 
   public CreditProposer credits() {
     return credits;
+  }
+
+  public DefaultSpreader spreader() {
+    return spreader;
   }
 
   public DefaultPlan defaultPlan() {
@@ -73,9 +79,11 @@ public final class PlanWork {
     switch (PlanMessage.decode(message)) {
       case PlanMessage.Reply reply -> fetcher.receive(reply);
       case PlanMessage.Progress progress -> applier.receive(progress);
+      case PlanMessage.Kept kept -> spreader.receive(kept);
       case PlanMessage _ when term.pipeline().isCongested() || !term.node().usesFormat6() -> {}
       case PlanMessage.Question question -> term.pipeline().afterLog(() -> answer(question));
       case PlanMessage.Enrol enrol -> defaultPlan.receive(enrol, to);
+      case PlanMessage.Keep keep -> spreader.receive(keep, to);
       case PlanMessage.Apply apply -> step(apply, to);
     }
   }
@@ -84,11 +92,13 @@ public final class PlanWork {
   public boolean tick() {
     due.sweep();
     boolean fetches = fetcher.tick();
-    return applier.tick() || fetches || due.isAnyDue();
+    // An apply waits, or an old copy could give a workspace a version that it has passed.
+    return spreader.tick() || applier.tick() || fetches || due.isAnyDue();
   }
 
   public void resign() {
     fetcher.resign();
+    spreader.resign();
   }
 
   private void answer(PlanMessage.Question question) {

@@ -2,7 +2,7 @@
 
 docs/failures.md: a range with most of its replicas goes on deciding. docs/plans.md: with a default
 plan, "a sign-up needs no call at all". Of five nodes, two that hold the plans' range are killed.
-No first charge is then decided, even in ranges that still decide. Each ends `unknown`.
+Every first charge in a range that still decides must be allowed.
 CONTROL=1 kills the two nodes that do not hold that range. Uses PORT to PORT + 29.
 """
 
