@@ -87,7 +87,7 @@ About a third of the reads of `status` under load said `stale`, though with the 
 - Nodes still called themselves slow 522 times, and 3,558 copies were made. The directory's replicas still carry a full share of ranges.
 - A health check of 3,000 ranges takes 25 ms without the optimising compiler. A large cluster now reuses one for twenty times what it took, up to 2.5 s.
 
-## A stalled relay's callers still dial one node
+## A stalled relay's callers dialled one node
 
 `SmallMachinesTest` stalls the first relay in its list, and counts 12 handshakes. Five of eight other seeds count 92 to 106. With 135 nodes the last relay has few callers, and stalling the busiest gives 80 or more on every seed.
 
@@ -100,4 +100,4 @@ That may be who dialled the node with 1,000 sockets above.
 | Ask no stranger while the relay is awaited | 2 to 8 | 30 to 35% | 2 |
 | [Ask none until look-ups have failed for 7 s](../experiments/patient-route-finder.patch) | 2 to 8 | 30 to 35% | 3 |
 
-The first change would also never renew a route through a relay that answers but knows nothing. We did not trace whether the late reads come from the changes or by chance, so neither is in the product.
+The first change would also never renew a route through a relay that answers but knows nothing. We did not trace whether the late reads come from the changes or by chance, so neither is in the product. [A later rule](stalls.md#an-old-route-is-no-reason-to-dial) is, and the late reads had a cause of their own.

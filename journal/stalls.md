@@ -29,6 +29,8 @@ It does so only if the range has committed an entry that it lacks. A majority wi
 | Store the marks by which a sender knows what was missed | It does not help when the sender was itself filled by a copy. |
 
 A node that is too small even for one copy gives up its records in vain. It is reported as full, as before.
+On real processes, a node with over half of its index memory in use was refused its copy, gave up its records, caught up and replayed an old key (`half-full-node-stays-behind`).
+What is left is that copies which do fit still lie beside the records that they repeat, until their window is closed, so for about three hours. A node that is nearly full can wait for that long.
 
 ## Sign-ups go by a copy of the default
 
@@ -37,3 +39,17 @@ A sign-up still reads the plans first, so nothing differs while they can be read
 
 The copies are sent to stretches of the keyspace that halve with each answer, up to 64 at once. A split gives the copy to each child, and a merge keeps the later one. An apply waits until the copies are current.
 The price is that a change of the default answers `unknown` while any range is unavailable. Withdrawing all copies before a change, which we had thought necessary, would have made sign-ups wait in just that case too.
+
+## An old route is no reason to dial
+
+When a relay stalled, its callers [all asked the busiest range's leader](control-plane-under-load.md#a-stalled-relays-callers-dialled-one-node) for a route that they had already.
+Now a node in a large cluster asks a stranger only for a position whose route it lacks. A route that has really changed is corrected by the first message that is sent by it.
+
+With that rule alone, `SmallMachinesTest` failed later, as it had with both earlier attempts: `status` was wrong 10 s after a zone's cut. The trace showed an older fault.
+Two of the three relays lay in the lost zone, so the third took 150 handshakes of 50 ms and answered nobody for seconds. Relays were the first member of each 64, whatever its zone. Now the zones take turns.
+
+## An answer to a census needs no time
+
+Over slow links a leader confirms its time before it starts a call, and it did so for every message too. A census's answer thus waited for a round trip at home, though the reader and the holder had each waited for theirs.
+That was the fifth round trip of a read once slices were dealt to a far node. It is gone, and `SlowLinksTest` allows four again, with the default placement.
+The question must still wait at the holder, whose stale time could otherwise hide an overdue hold.

@@ -7,9 +7,9 @@ Uses PORT to PORT + 29.
 import http.client
 
 from fleet import Fleet
-from harness import PORT, at_once, batch, charge, eventually, put, require, verdict
+from harness import PORT, at_once, batch, charge, eventually, put, require, split, verdict
 
-INDEX_MB = 3
+INDEX_MB = 2
 METRIC = "tallyhall_index_memory_bytes"
 
 
@@ -31,12 +31,13 @@ def charge_thousands(prefix, thousands):
 fleet = Fleet("--lanes=1")
 fleet.found(range(3))
 put("acme", 10**9)
+split("acme", 1, pin=True)
 rounds = 0
-while index_bytes(2) < INDEX_MB * 2**20 * 0.5:
+while index_bytes(2) < INDEX_MB * 2**20 * 0.55:
     rounds += 1
-    charge_thousands(rounds, 100)
+    charge_thousands(rounds, 50)
 fleet.stop(2)
-charge_thousands("missed", 250)
+charge_thousands("missed", 20)
 for i in (0, 1):
     fleet.stop(i)
     fleet.start(i)

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A large cluster in which frames and handshakes take time, and somebody asks for its status every
@@ -60,9 +59,6 @@ class SmallMachinesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its callers all ask the range's leader for the route",
-      withExceptions = AssertionError.class)
   void theStallOfARelayWithManyCallersCostsFewHandshakes() {
     form();
     cluster.connections.work(busiestRelay(), 2 * SECOND_NANOS);

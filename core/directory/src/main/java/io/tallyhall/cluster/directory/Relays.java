@@ -5,6 +5,7 @@ import static io.tallyhall.cluster.directory.DirectoryProtocol.NODES_PER_RELAY;
 import io.tallyhall.cluster.net.Member;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,12 +30,16 @@ final class Relays {
   private final Set<Integer> unsettled = new HashSet<>();
 
   Relays(List<Member> members, Predicate<Member> fit, Predicate<Member> hasReported) {
+    List<String> zones = members.stream().map(Member::zone).distinct().toList();
     for (int at = 0;
         at < members.size() && members.size() > NODES_PER_RELAY;
         at += NODES_PER_RELAY) {
       List<Member> block = members.subList(at, Math.min(at + NODES_PER_RELAY, members.size()));
       block.forEach(member -> places.put(member.id(), places.size()));
-      Optional<Member> relay = block.stream().filter(fit).findFirst();
+      // Zones take turns, so that the loss of one sends few callers to each spare.
+      String zone = zones.get(byBlock.size() % zones.size());
+      Optional<Member> relay =
+          block.stream().filter(fit).min(Comparator.comparing(it -> !it.zone().equals(zone)));
       if (relay.isPresent() && !hasReported.test(relay.get())) {
         unsettled.add(byBlock.size());
       }

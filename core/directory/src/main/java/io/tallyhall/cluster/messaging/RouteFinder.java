@@ -186,7 +186,11 @@ public final class RouteFinder {
     RangeDescriptor relative = routes.nearest(lookup.position());
     List<Long> peers = informants(lookup.position()).filter(book::isReachable).toList();
     long node = relative == null ? Peers.NOBODY : relative.contact(book, random);
-    boolean promising = node != book.selfId() && book.isReachable(node) && random.nextBoolean();
+    boolean promising =
+        node != book.selfId()
+            && book.isReachable(node)
+            && mayAsk(node, lookup.position())
+            && random.nextBoolean();
     rpc.call(
         promising || peers.isEmpty() ? node : peers.get(random.nextInt(peers.size())),
         ASK_NODE,
@@ -198,6 +202,16 @@ public final class RouteFinder {
           }
           finish(lookup);
         });
+  }
+
+  /**
+   * All of a stalled relay's callers want the same busy range, and their handshakes would stall its
+   * leader. So a route that is merely old is no reason to call a stranger.
+   */
+  private boolean mayAsk(long node, Position position) {
+    return !directory.isRelayed()
+        || routes.owner(position) == null
+        || book.silenceMillis(node) < freshMillis;
   }
 
   /** A node's peers may share all their ranges with it, and so lack the same routes. */

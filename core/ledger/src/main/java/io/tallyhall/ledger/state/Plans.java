@@ -23,7 +23,10 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster's plans. Only the range that owns {@link PlanChange#POSITION} has any, but each keeps a copy of the default. */
+/**
+ * The cluster's plans. Only the range that owns {@link PlanChange#POSITION} has any, but each keeps
+ * a copy of the default.
+ */
 public final class Plans implements LedgerPart<Plans> {
   public static final int MAX_PLANS = 256;
 

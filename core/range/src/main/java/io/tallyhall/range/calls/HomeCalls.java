@@ -46,7 +46,9 @@ public final class HomeCalls {
     CheckReader reader = new CheckReader(term, escrow, attempt, request.amounts());
     Account known = account(attempt, request);
     if (term.node().usesFormat6() && limitSet(attempt, request).takesDefaultPlan()) {
-      plans.defaultPlan().fetch(attempt.position().firstOfWorkspace(), new FirstCheck(term, attempt, request));
+      plans
+          .defaultPlan()
+          .fetch(attempt.position().firstOfWorkspace(), new FirstCheck(term, attempt, request));
       return;
     } else if (known != null && !reader.openPeriods(known)) {
       return;

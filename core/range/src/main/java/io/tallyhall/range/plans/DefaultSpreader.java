@@ -125,7 +125,9 @@ public final class DefaultSpreader {
 
   private void send(long first, long last) {
     lacking.put(first, new Stretch(last, term.node().nanos()));
-    term.node().messenger().send(new Position(first, 0, 0), new PlanMessage.Keep(spreading).encode());
+    term.node()
+        .messenger()
+        .send(new Position(first, 0, 0), new PlanMessage.Keep(spreading).encode());
   }
 
   private void log(PlanCommand command) {

@@ -8,7 +8,6 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
-import io.tallyhall.cluster.placement.PlacementSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,23 +56,11 @@ class SlowLinksTest extends ShopOnThreeNodes {
   @ParameterizedTest
   @CsvSource({"1100, 1, 2", "3000, 1, 2", "1100, 4, 4", "3000, 4, 4"})
   void theFirstReadTakesNoMoreRoundTripsThanAnyOther(long roundTripMs, int ways, int roundTrips) {
-    keepEverySliceWithItsHome();
     slowDown(roundTripMs, ways);
     List<Answer> answers = new ArrayList<>();
 
     caller.call(
         new Request.ReadUsage(SHOP, null), true, roundTrips * roundTripMs + 1_000, answers::add);
-
-    world.runUntil(() -> !answers.isEmpty(), patienceNanos);
-    assertThat(answers).extracting(Answer::status).containsExactly(Status.OK);
-  }
-
-  @Test
-  void aSliceThatTheFarNodeLeadsAddsOneRoundTripAtMost() {
-    slowDown(1_100, 4);
-    List<Answer> answers = new ArrayList<>();
-
-    caller.call(new Request.ReadUsage(SHOP, null), true, 5 * 1_100 + 1_000, answers::add);
 
     world.runUntil(() -> !answers.isEmpty(), patienceNanos);
     assertThat(answers).extracting(Answer::status).containsExactly(Status.OK);
@@ -85,7 +72,6 @@ class SlowLinksTest extends ShopOnThreeNodes {
   @ParameterizedTest
   @CsvSource({"1, 2", "4, 6"})
   void aForwarderLosesTheTimeOfOneCall(int ways, int roundTrips) {
-    keepEverySliceWithItsHome();
     slowDown(3_000, ways);
     patienceNanos = 2 * roundTrips * 3 * SECOND + SECOND;
 
@@ -101,17 +87,6 @@ class SlowLinksTest extends ShopOnThreeNodes {
   @Test
   void itAnswersWithinEightySecondsAllTheSame() {
     assertThat(firstAnswerAfterTheNearVoterDies()).isLessThan(80 * SECOND);
-  }
-
-  /** A slice that the far node leads adds the way there and back to a census. */
-  private void keepEverySliceWithItsHome() {
-    placement =
-        new PlacementSettings(
-            placement.rangesPerFounder(),
-            placement.minSplitRate(),
-            placement.maxRangeBytes(),
-            placement.deadAfterMillis(),
-            false);
   }
 
   private long firstAnswerAfterTheNearVoterDies() {
