@@ -2,7 +2,7 @@
 
 Two parts follow a split workspace while it is charged and refunded. They and the database are
 killed in turn, and the database is once put back to an older copy, as after a failover. A trigger
-delays some pages and fails others, while later ones wait to commit. The database's sums must then
+delays and then fails every third page, while later ones wait to commit. The database's sums must
 equal the final rows, also after a third follower has overlapped both. It needs Debian's PostgreSQL.
 """
 
@@ -28,13 +28,16 @@ SUBJECTS = ["ann", "Zoë", "'); drop table tallyhall.line_items; --", '\\u0000"\
 HINDRANCE = """
 create sequence pages;
 create function hinder() returns trigger language plpgsql as $$
-declare page bigint := nextval('pages');
 begin
-  if page % 3 = 0 then perform pg_sleep(1.2); end if;
-  if page % 9 = 0 then raise deadlock_detected; end if;
+  if not exists (select from added) then return null; end if;
+  if nextval('pages') % 3 = 0 then
+    perform pg_sleep(2);
+    raise deadlock_detected;
+  end if;
   return null;
 end $$;
-create trigger hinder after insert on tallyhall.line_items execute function hinder()
+create trigger hinder after insert on tallyhall.line_items
+referencing new table as added execute function hinder()
 """
 FOLDER = Path(tempfile.mkdtemp())
 OWNER = "nobody" if os.geteuid() == 0 else None
@@ -121,7 +124,7 @@ def compare(rows: list[dict], when: str) -> None:
         if sums != [row["used"] + row["overage"], row["refunded"]]:
             verdict(f"{when}, the database has {sums} for the final row {row}", True)
     ((daily,),) = ask("select sum(billed) from tallyhall.daily_usage")
-    if by_subject != billed or int(daily) != billed.total():
+    if (rows and by_subject != billed) or int(daily) != billed.total():
         verdict(f"{when}, the database has {by_subject} and {daily}, not {billed}", True)
 
 
@@ -158,8 +161,9 @@ for number in range(1, 10):
         followers[part].wait()
         followers[part] = follow(part + 1)
     elif number % 4 == 3:
-        # A follower gives up if the database is away at its start.
+        # A follower gives up if the database is away at its start, and an older copy heals a gap.
         wait_for_both()
+        compare([], f"after round {number}")
     elif number % 4 == 0:
         crash_database()
         crashed_at = time.time()
@@ -174,8 +178,8 @@ wait_for_both()
 compare(rows, "after the kills")
 if not eventually(lambda: lag_of(1) < time.time() - caught_up_from + 0.5, 300):
     verdict("the lag stays high though the follower has caught up", True)
-# Its second page meets a deadlock, which even `--once` must try again.
-ask("select setval('pages', 7)")
+# The next follower fills these gaps. It meets a deadlock, which even `--once` must try again.
+ask("delete from tallyhall.line_items where key like '%7'; select setval('pages', 2)")
 again = tallyhall("feed", "--into", DATABASE, "--url", url(0), "--once")
 require(again.returncode == 0, f"a follower of all rows failed: {again.stderr}")
 compare(rows, "after a follower of all rows")
