@@ -14,6 +14,7 @@ import io.netty.util.AttributeKey;
 import io.netty.util.UncheckedBooleanSupplier;
 import io.tallyhall.wire.ByteSink;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.util.concurrent.Executor;
@@ -60,6 +61,20 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
     void closed(@Nullable Throwable cause);
   }
 
+  /** How bytes leave the kernel while nothing else has happened to the socket. Only with epoll. */
+  public interface Reads {
+    Reads PLAIN = (socket, buffer, offset) -> socket.recv(buffer, offset, buffer.capacity());
+
+    /**
+     * Fills the buffer from that offset at most to its end, and may spoil what lies before it.
+     * Returns how many bytes are new, and 0 or less if there are none.
+     */
+    int read(Socket socket, ByteBuffer buffer, int offset) throws IOException;
+
+    /** Before the channel reads or closes the socket. */
+    default void dropWhatWasRead(Socket socket) throws IOException {}
+  }
+
   private static final byte[] NOTHING = {};
 
   private final Channel channel;
@@ -69,6 +84,7 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
   private final @Nullable TlsSession tls;
   private final @Nullable BooleanSupplier detour;
   private final int readOffset;
+  private Reads reads = Reads.PLAIN;
   private byte[] undecrypted = NOTHING;
   private int reportedBytes;
   private long queuedBytes;
@@ -92,6 +108,11 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
     this.readOffset = buffers.fromSocket.capacity() - maxReadBytes;
     channel.config().setRecvByteBufAllocator(new SharedReads());
     channel.pipeline().addFirst(this);
+  }
+
+  /** Before the first read. */
+  public void readBy(Reads other) {
+    reads = other;
   }
 
   public boolean isOpen() {
@@ -200,7 +221,7 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
     Socket socket = requireNonNull(descriptor);
     ByteBuffer input = buffers.fromSocket.clear();
     try {
-      int size = open && socket.isOpen() ? socket.recv(input, readOffset, input.capacity()) : 0;
+      int size = open && socket.isOpen() ? reads.read(socket, input, readOffset) : 0;
       if (size <= 0) {
         return false;
       }
@@ -280,6 +301,12 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
     }
   }
 
+  private void dropWhatWasRead() throws IOException {
+    if (descriptor != null && descriptor.isOpen()) {
+      reads.dropWhatWasRead(descriptor);
+    }
+  }
+
   private void wasRead(int end) throws IOException {
     readBytes += end - readOffset;
     behind = end == buffers.fromSocket.capacity();
@@ -355,6 +382,8 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
         tls.sendLastAlert();
         sendOutput();
       }
+      // Unread bytes would turn the close into a reset.
+      dropWhatWasRead();
     } catch (IOException | OutOfMemoryError e) {
       // The other side learns of the end anyway.
     } finally {
@@ -380,6 +409,11 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
       return new MaxMessageHandle() {
         @Override
         public ByteBuf allocate(ByteBufAllocator unused) {
+          try {
+            dropWhatWasRead();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
           return buffers.readTarget.setIndex(readOffset, readOffset);
         }
 

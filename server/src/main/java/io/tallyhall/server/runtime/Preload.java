@@ -3,6 +3,7 @@ package io.tallyhall.server.runtime;
 import io.tallyhall.cluster.directory.DirectoryState;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.RecordJson;
+import io.tallyhall.server.net.QuietReads;
 
 /**
  * Loads the libraries that every start needs on other cores, while the command line is read. A
@@ -20,5 +21,6 @@ public final class Preload {
               return DirectoryState.factory();
             });
     var _ = Meanwhile.begin("load-libc", () -> Libc.STATFS);
+    var _ = Meanwhile.begin("load-reads", QuietReads::new);
   }
 }

@@ -30,6 +30,7 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +42,7 @@ class DirectSocketTest {
   private final EventLoop loop = sockets.loops().getFirst();
   private final CompletableFuture<Optional<Throwable>> serverClosed = new CompletableFuture<>();
   private InetSocketAddress address;
+  private DirectSocket lastServed;
   @TempDir Path folder;
 
   @AfterEach
@@ -64,6 +66,32 @@ class DirectSocketTest {
       assertThat(caller.heard.toByteArray()).isEqualTo(caller.message);
     }
     assertThat(callers.getLast().backlog).as("what the kernel did not take").isPositive();
+  }
+
+  @Test
+  void singleBytesAreEachHeardOnceAndSoIsTheEnd() throws Exception {
+    echo(null);
+    try (Socket plain = new Socket(address.getAddress(), address.getPort())) {
+      for (int sent = 0; sent < 50; sent++) {
+        plain.getOutputStream().write(sent);
+        assertThat(plain.getInputStream().read()).isEqualTo(sent);
+      }
+      plain.getOutputStream().write(50);
+      plain.shutdownOutput();
+      assertThat(plain.getInputStream().readAllBytes()).containsExactly(50);
+      assertThat(serverClosed.get(60, SECONDS)).isEmpty();
+    }
+  }
+
+  @Test
+  void aCloseAfterAReadIsNoReset() throws Exception {
+    echo(null);
+    try (Socket plain = new Socket(address.getAddress(), address.getPort())) {
+      plain.getOutputStream().write(new byte[] {1, 2});
+      assertThat(plain.getInputStream().readNBytes(2)).containsExactly(1, 2);
+      loop.execute(() -> lastServed.close());
+      assertThat(plain.getInputStream().read()).isEqualTo(-1);
+    }
   }
 
   @ParameterizedTest
@@ -104,7 +132,7 @@ class DirectSocketTest {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = (InetSocketAddress) free.getLocalSocketAddress();
     }
-    sockets.listen(address, null, channel -> new Echo(channel, tls));
+    sockets.listen(address, null, channel -> lastServed = new Echo(channel, tls).socket);
   }
 
   private static @Nullable SSLEngine engine(@Nullable SslContext tls, Channel channel) {
@@ -117,6 +145,7 @@ class DirectSocketTest {
     /** Its reads are so short that they end within records. */
     Echo(Channel channel, @Nullable SslContext tls) {
       socket = new DirectSocket(channel, engine(tls, channel), 777, this);
+      socket.readBy(new QuietReads());
     }
 
     @Override

@@ -82,7 +82,7 @@ class DecisionThreadTest {
   }
 
   @Test
-  void workersGoBeforeClientsAndResultsLeaveAfterTheTurn() throws InterruptedException {
+  void workersGoBeforeClientsAndResultsLeaveBeforeTheFrames() throws InterruptedException {
 
     Runnable request =
         () -> {
@@ -93,16 +93,44 @@ class DecisionThreadTest {
     thread.execute(() -> events.add("callback"));
     thread.start(new Recorded(true));
 
-    expect("callback", "sync", "request", "apply", "turn", "answer");
+    expect("callback", "sync", "request", "apply", "answer", "turn");
+  }
+
+  /** Of over half an hour. */
+  private static Beat patientBeat() {
+    var beat = new Beat(Integer.MAX_VALUE, 8);
+    beat.requestStarted();
+    beat.requestStarted();
+    beat.endTurn(0, TimeUnit.SECONDS.toNanos(1));
+    return beat;
+  }
+
+  @Test
+  void resultsOfATurnsSecondHalfLeaveAtItsEnd() throws InterruptedException {
+    thread.start(
+        new Recorded(true) {
+          @Override
+          public long turn() {
+            thread.afterTurn(() -> events.add("answer"));
+            return super.turn();
+          }
+        });
+    expect("sync", "apply", "turn", "answer");
+  }
+
+  @Test
+  void aSyncThatEndsBetweenTurnsBeginsTheNext() throws InterruptedException {
+    var waiting = new DecisionThread(new TickingClock(), patientBeat());
+    waiting.start(new Recorded(true));
+    expect("sync", "apply", "turn");
+    waiting.execute(() -> events.add("synced"));
+    waiting.syncEnded(1_000);
+    expect("synced", "sync", "apply", "turn");
   }
 
   @Test
   void aTurnOnTheBeatWaitsForItsSync() throws InterruptedException {
-    var patient = new Beat(Integer.MAX_VALUE, 8);
-    patient.requestStarted();
-    patient.requestStarted();
-    patient.endTurn(0, TimeUnit.SECONDS.toNanos(1));
-    var waiting = new DecisionThread(new SystemClock(), patient);
+    var waiting = new DecisionThread(new SystemClock(), patientBeat());
     waiting.start(
         new Recorded(true) {
           @Override
