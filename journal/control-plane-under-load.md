@@ -87,7 +87,7 @@ About a third of the reads of `status` under load said `stale`, though with the 
 - Nodes still called themselves slow 522 times, and 3,558 copies were made. The directory's replicas still carry a full share of ranges.
 - A health check of 3,000 ranges takes 25 ms without the optimising compiler. A large cluster now reuses one for twenty times what it took, up to 2.5 s.
 
-## A stalled relay's callers dialled one node
+## A stalled relay's callers still dial one node
 
 `SmallMachinesTest` stalls the first relay in its list, and counts 12 handshakes. Five of eight other seeds count 92 to 106. With 135 nodes the last relay has few callers, and stalling the busiest gives 80 or more on every seed.
 

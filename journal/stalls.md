@@ -42,7 +42,7 @@ The price is that a change of the default answers `unknown` while any range is u
 
 ## An old route is no reason to dial
 
-When a relay stalled, its callers [all asked the busiest range's leader](control-plane-under-load.md#a-stalled-relays-callers-dialled-one-node) for a route that they had already.
+When a relay stalled, its callers [all asked the busiest range's leader](control-plane-under-load.md#a-stalled-relays-callers-still-dial-one-node) for a route that they had already.
 Now a node in a large cluster asks a stranger only for a position whose route it lacks. A route that has really changed is corrected by the first message that is sent by it.
 
 With that rule alone, `SmallMachinesTest` failed later, as it had with both earlier attempts: `status` was wrong 10 s after a zone's cut. The trace showed an older fault.

@@ -7,7 +7,7 @@ Uses PORT to PORT + 29.
 import http.client
 
 from fleet import Fleet
-from harness import PORT, at_once, batch, charge, eventually, put, require, split, verdict
+from harness import PORT, at_once, batch, charge, put, require, split, verdict
 
 INDEX_MB = 2
 METRIC = "tallyhall_index_memory_bytes"
