@@ -28,6 +28,14 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
   /** Calls that an I/O thread hands over at once. */
   static final int ROUND = Integer.getInteger("round", 8);
 
+  /** MiB that other work pushes through the decision thread's caches between turns. */
+  static final long[] EVICTED = new long[Integer.getInteger("evict", 0) << 17];
+
+  /** The percentage of reserves, whether calls are resent, and how many subjects have a limit each. */
+  static final int RESERVES = Integer.getInteger("reserves", 40);
+  static final boolean RESENDS = !Boolean.getBoolean("noResends");
+  static final int SUBJECTS = Integer.getInteger("subjects", 0);
+
   static final String SHOP = "quillbyte-1a2b3c4d";
   static final long START_MS = 1_800_000_000_000L;
 
@@ -62,7 +70,7 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
     }
 
     @Override
-    public void reply(Answer answer) {
+    protected void deliver(Answer answer) {
       answered.add(this);
       answers.add(answer);
     }
@@ -84,8 +92,10 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
     ExecutorService io = Executors.newSingleThreadExecutor(task -> new Thread(task, "io"));
     List<IntConsumer> builds = new ArrayList<>();
     for (String classPath : Arrays.copyOfRange(args, 4, args.length)) {
-      List<URL> urls = new ArrayList<>(List.of(CallHarness.class.getProtectionDomain().getCodeSource().getLocation()));
+      List<URL> urls = new ArrayList<>();
       for (String entry : classPath.split(":")) urls.add(Path.of(entry).toUri().toURL());
+      // Last, so that a build may bring a harness that was compiled for it.
+      urls.add(CallHarness.class.getProtectionDomain().getCodeSource().getLocation());
       Class<?> harness = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader()).loadClass("CallHarness");
       builds.add((IntConsumer) harness.getConstructors()[0].newInstance(
           Path.of(args[0], "" + builds.size()), Integer.parseInt(args[1]), Integer.parseInt(args[2]), turns, io));
@@ -105,10 +115,14 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
     node =
         Node.open(
             new NodeSettings("a", "a:1", "a:2", "a:3", "z", "h", List.of(), 1, 3, NodeSettings.MIN_RETENTION_MS, false),
-            new Environment(this, new Timers(this), new Random(1), (_, _, _) -> {}, new FolderDisk(folder), this, new HugePages(), new JdkZones()));
+            new Environment(this, new Timers(this), new Random(1), (_, _, _) -> {}, new FolderDisk(folder), this, new HugePages(), new JdkZones(),
+                BootNote.Shelf.NONE, AlertReceiver.NONE, Faults.FATAL),
+            Tuning.DEFAULTS);
     var put = new Request.PutLimit(SHOP, "tokens", LimitSpec.of("tokens", PeriodKind.MONTH), 1L << 52, null, 1);
+    var each = new Request.PutLimit(SHOP, "each", LimitSpec.of("tokens", PeriodKind.MONTH).withPer(Per.SUBJECT), 1L << 40, null, 2);
     for (int i = 0; i < 3_000; i++) {
       if (i == 2_000) node.attempt(put, put.position(), Long.MAX_VALUE, _ -> {});
+      if (i == 2_500 && SUBJECTS > 0) node.attempt(each, each.position(), Long.MAX_VALUE, _ -> {});
       turn();
     }
     for (int i = 0; i < turns + 20_001; i++) later.add(new ArrayList<>());
@@ -122,6 +136,7 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
       calls = readJobs = 0;
     }
     CompletableFuture.runAsync(() -> edge(turn, perTurn, perFrame), io).join();
+    for (int i = 0; i < EVICTED.length; i += 8) EVICTED[i]++;
     time(Stage.START, this::start);
     turn();
   }
@@ -163,18 +178,21 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
 
   List<byte[]> frames(int turn, int perTurn, int perFrame) {
     List<Request> due = later.set(turn, null);
-    for (int i = 0; i < perTurn / 1.47; i++) {
+    for (int i = 0; i < perTurn / 1.53; i++) {
       String key = new UUID(random.nextLong(), random.nextLong()).toString();
       Amounts amounts = Amounts.of("tokens", 200 + random.nextInt(4_000));
-      boolean reserve = random.nextInt(10) < 4;
-      Request request =
+      boolean reserve = random.nextInt(100) < RESERVES;
+      Request.Decide request =
           (reserve ? Request.Decide.reserve(SHOP, key, amounts, 20_000) : Request.Decide.charge(SHOP, key, amounts)).firstSentAt(wallMillis());
+      if (SUBJECTS > 0) request = request.by(Party.of("user-" + random.nextInt(SUBJECTS)));
       due.add(request);
       if (reserve && random.nextInt(100) > 0) {
         later.get(turn + 20 + random.nextInt(5_000))
             .add(random.nextInt(25) == 0 ? Request.Decide.release(SHOP, key) : Request.Decide.commit(SHOP, key, Amounts.of("tokens", 150)));
       }
-      if (random.nextInt(100) < 7) later.get(turn + 1 + random.nextInt(random.nextInt(7) < 5 ? 20_000 : 2_000)).add(request);
+      // A hedge, which meets its original in flight or just decided.
+      if (RESENDS && random.nextInt(100) < 6) (random.nextBoolean() ? due : later.get(turn + 2)).add(request);
+      if (RESENDS && random.nextInt(100) < 7) later.get(turn + 1 + random.nextInt(random.nextInt(7) < 5 ? 20_000 : 2_000)).add(request);
     }
     Collections.shuffle(due, new Random(turn));
     List<byte[]> frames = new ArrayList<>();

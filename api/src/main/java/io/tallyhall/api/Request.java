@@ -49,20 +49,13 @@ public sealed interface Request {
     private final WorkspaceName workspace;
     private final byte[] key;
     private final Amounts amounts;
-    private final long ttlMs;
+    private final int ttlMs;
     private final boolean finishOnly;
     private final long firstSentAtMs;
     private final String owner;
 
     /** Set only while a copy is being made. */
-    private long fromMs;
-
-    private long number;
-    private boolean isFinal;
-    private Amounts growTo = Amounts.NONE;
-    private Party party = Party.NONE;
-    private long offset;
-    private Labels labels = Labels.NONE;
+    private RareFields rare = RareFields.NONE;
 
     /** Made when it is first asked for. Threads may race here, and then make two. */
     private @Nullable String keyText;
@@ -121,7 +114,7 @@ public sealed interface Request {
       this.workspace = workspace;
       this.key = key;
       this.amounts = amounts;
-      this.ttlMs = ttlMs;
+      this.ttlMs = Math.toIntExact(ttlMs);
       this.finishOnly = finishOnly;
       this.firstSentAtMs = firstSentAtMs;
       this.owner = owner;
@@ -224,12 +217,12 @@ public sealed interface Request {
 
     /** Whether it is the first half of an extension, which only gets {@link Answer.Time}. */
     public boolean asksTime() {
-      return fromMs == ASKS_TIME;
+      return rare.fromMs() == ASKS_TIME;
     }
 
     /** The leader's time from which an extension counts; 0 if it counts from its arrival. */
     public long fromMs() {
-      return Math.max(fromMs, 0);
+      return Math.max(rare.fromMs(), 0);
     }
 
     public Decide askingTime() {
@@ -245,60 +238,59 @@ public sealed interface Request {
     private Decide extendingFrom(long timeMs) {
       Rules.check(op == Op.EXTEND, "only an extension counts from a time");
       Decide copy = with(finishOnly, firstSentAtMs, owner);
-      copy.fromMs = timeMs;
+      copy.rare = rare.renewing(timeMs, number());
       return copy;
     }
 
     /** Its {@link CallNumber}, or 0. */
     public long number() {
-      return number;
+      return rare.number();
     }
 
     public Decide numbered(long callNumber) {
       Rules.check(op.renews(), "only a report or an extension has a call number");
       Rules.check(callNumber >= 0, "a call number cannot be negative");
       Decide copy = with(finishOnly, firstSentAtMs, owner);
-      copy.number = callNumber;
+      copy.rare = rare.renewing(rare.fromMs(), callNumber);
       return copy;
     }
 
     /** Whether it is a report that ends its hold. */
     public boolean isFinal() {
-      return isFinal;
+      return rare.isFinal();
     }
 
     /** The sizes to which a report asks its open hold to grow, or empty. */
     public Amounts growTo() {
-      return growTo;
+      return rare.growTo();
     }
 
     public Decide asFinal() {
-      return with(finishOnly, firstSentAtMs, owner).reporting(true, growTo);
+      return with(finishOnly, firstSentAtMs, owner).reporting(true, growTo());
     }
 
     public Decide growingTo(Amounts sizes) {
-      return with(finishOnly, firstSentAtMs, owner).reporting(isFinal, sizes);
+      return with(finishOnly, firstSentAtMs, owner).reporting(isFinal(), sizes);
     }
 
     /** Only for a request that nobody has seen yet. */
     Decide reporting(boolean ends, Amounts sizes) {
       DecideRules.checkReport(op, amounts, ends, sizes);
-      isFinal = ends;
-      growTo = sizes;
+      rare = rare.reporting(ends, sizes);
       return this;
     }
 
     public Party party() {
-      return party;
+      return rare.party();
     }
 
     /** The limits of that subject and member then apply too. */
     public Decide by(Party newParty) {
-      return with(finishOnly, firstSentAtMs, owner).placed(newParty, offset);
+      return with(finishOnly, firstSentAtMs, owner).placed(newParty, offset());
     }
 
     public Labels labels() {
-      return labels;
+      return rare.labels();
     }
 
     /** A workspace that itemises keeps these with the key, and any other ignores them. */
@@ -308,29 +300,28 @@ public sealed interface Request {
 
     Decide setLabels(Labels newLabels) {
       DecideRules.checkLabels(op, newLabels);
-      labels = newLabels;
+      rare = rare.labelled(newLabels);
       return this;
     }
 
     /** 0 unless the request was {@link #sentOn}. */
     public long offset() {
-      return offset;
+      return rare.offset();
     }
 
     /** The request that follows that answer. */
     public Decide sentOn(Answer.Onward onward) {
-      return with(finishOnly, firstSentAtMs, owner).placed(party, onward.offset());
+      return with(finishOnly, firstSentAtMs, owner).placed(party(), onward.offset());
     }
 
     /** Whether it has any of the fields that few calls have. */
     public boolean hasOptions() {
-      return !party.isNone() || offset != 0 || !labels.isEmpty();
+      return !party().isNone() || offset() != 0 || !labels().isEmpty();
     }
 
     Decide placed(Party newParty, long newOffset) {
       DecideRules.checkParty(op, newParty);
-      party = newParty;
-      offset = newOffset;
+      rare = rare.placed(newParty, newOffset);
       return this;
     }
 
@@ -349,10 +340,10 @@ public sealed interface Request {
     @Override
     public Position position() {
       if (op != Op.CHECK) {
-        return PositionHasher.position(workspace, key).movedBy(offset);
+        return PositionHasher.position(workspace, key).movedBy(offset());
       }
       // A check goes to its subject, and is sent on from there to the workspace's home.
-      return (offset == 0 ? party : Party.NONE).rowAt(workspace.hash, 0, Per.SUBJECT);
+      return (offset() == 0 ? party() : Party.NONE).rowAt(workspace.hash, 0, Per.SUBJECT);
     }
 
     @Override
@@ -365,13 +356,7 @@ public sealed interface Request {
           && ttlMs == that.ttlMs
           && finishOnly == that.finishOnly
           && firstSentAtMs == that.firstSentAtMs
-          && fromMs == that.fromMs
-          && number == that.number
-          && isFinal == that.isFinal
-          && growTo.equals(that.growTo)
-          && party.equals(that.party)
-          && offset == that.offset
-          && labels.equals(that.labels)
+          && rare.equals(that.rare)
           && owner.equals(that.owner);
     }
 
@@ -392,9 +377,9 @@ public sealed interface Request {
               finishOnly,
               firstSentAtMs,
               owner,
-              op == Op.REPORT ? ", final=" + isFinal + ", growTo=" + growTo : "",
-              (party.isNone() ? "" : ", " + party)
-                  + (labels.isEmpty() ? "" : ", labels=" + labels));
+              op == Op.REPORT ? ", final=" + isFinal() + ", growTo=" + growTo() : "",
+              (party().isNone() ? "" : ", " + party())
+                  + (labels().isEmpty() ? "" : ", labels=" + labels()));
     }
 
     public Decide withAmounts(Amounts other) {
@@ -411,13 +396,7 @@ public sealed interface Request {
           new Decide(
               op, workspace, key, newAmounts, ttlMs, newFinishOnly, newFirstSentAtMs, newOwner);
       copy.keyText = keyText;
-      copy.fromMs = fromMs;
-      copy.number = number;
-      copy.isFinal = isFinal;
-      copy.growTo = growTo;
-      copy.party = party;
-      copy.offset = offset;
-      copy.labels = labels;
+      copy.rare = rare;
       return copy;
     }
   }

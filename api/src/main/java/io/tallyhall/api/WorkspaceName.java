@@ -5,7 +5,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A workspace's name, with its encoding and its hash. Each thread remembers a few, so a busy
+ * A workspace's name, with its encoding and its hash. Each thread remembers some, so a busy
  * workspace's is decoded, checked and hashed once, and its calls share one object.
  */
 final class WorkspaceName {
@@ -51,24 +51,36 @@ final class WorkspaceName {
     }
   }
 
-  /** The tags lie apart, so that a search that fails seldom loads a name. */
+  /** It grows while searches fail. The tags lie apart, so that those seldom load a name. */
   private static final class Recent {
-    private static final int SLOTS = 64;
+    private static final int LEAST_SLOTS = 16;
+    private static final int MOST_SLOTS = 2_048;
+    private static final int MISSES_PER_SLOT = 2;
 
-    private final int[] tags = new int[SLOTS];
-    private final @Nullable WorkspaceName[] names = new WorkspaceName[SLOTS];
+    private int[] tags = new int[LEAST_SLOTS];
+    private @Nullable WorkspaceName[] names = new WorkspaceName[LEAST_SLOTS];
+    private int misses;
 
     @Nullable WorkspaceName find(int tag) {
-      return tags[tag & (SLOTS - 1)] == tag ? names[tag & (SLOTS - 1)] : null;
+      return tags[slotOf(tag)] == tag ? names[slotOf(tag)] : null;
     }
 
     WorkspaceName add(int tag, String text) {
+      if (tags.length < MOST_SLOTS && ++misses > MISSES_PER_SLOT * tags.length) {
+        misses = 0;
+        tags = new int[2 * tags.length];
+        names = new WorkspaceName[tags.length];
+      }
       WorkspaceName name = new WorkspaceName(text);
       if (text.length() <= Rules.MAX_TEXT_BYTES) {
-        tags[tag & (SLOTS - 1)] = tag;
-        names[tag & (SLOTS - 1)] = name;
+        tags[slotOf(tag)] = tag;
+        names[slotOf(tag)] = name;
       }
       return name;
+    }
+
+    private int slotOf(int tag) {
+      return tag & (tags.length - 1);
     }
   }
 }

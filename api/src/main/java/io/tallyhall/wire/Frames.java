@@ -49,8 +49,9 @@ public final class Frames {
 
   public static void readRequests(byte[] body, int offset, int length, RequestHandler handler) {
     int end = offset + length;
+    ByteReader in = new ByteReader(body);
     for (int at = offset; at < end; ) {
-      ByteReader header = new ByteReader(body, at, end - at);
+      ByteReader header = in.moveTo(at, end - at);
       long id = header.varint();
       long asked = header.varint();
       long timeoutMs = asked < 0 ? MAX_TIMEOUT_MS : Math.min(asked, MAX_TIMEOUT_MS);
@@ -62,10 +63,10 @@ public final class Frames {
       at = start + size;
       Request request;
       try {
-        if (handler.answersUnread(id, timeoutMs, new ByteReader(body, start, size))) {
+        if (handler.answersUnread(id, timeoutMs, in.moveTo(start, size))) {
           continue;
         }
-        request = RequestCodec.readWhole(new ByteReader(body, start, size));
+        request = RequestCodec.readWhole(in.moveTo(start, size));
       } catch (InvalidRequestException | MalformedException e) {
         handler.invalid(id, new Answer.Refused(Status.INVALID, String.valueOf(e.getMessage())));
         continue;

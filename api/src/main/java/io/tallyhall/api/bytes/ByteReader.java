@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. Bad bytes throw {@link MalformedException}. */
 public final class ByteReader {
+  private static final long SCATTER = 0x9e3779b97f4a7c15L;
+
   private final byte[] buffer;
-  private final int end;
+  private int end;
   private int at;
 
   public ByteReader(byte[] buffer) {
@@ -21,6 +23,13 @@ public final class ByteReader {
     this.buffer = buffer;
     this.at = offset;
     this.end = offset + length;
+  }
+
+  /** Turns to another stretch of the same bytes. */
+  public ByteReader moveTo(int offset, int length) {
+    at = offset;
+    end = offset + length;
+    return this;
   }
 
   public int u8() {
@@ -103,16 +112,20 @@ public final class ByteReader {
     return length == 0 ? "" : new String(buffer, take(length), length, StandardCharsets.UTF_8);
   }
 
-  /** From its length and its last few bytes, where names mostly differ. Reads nothing. */
+  /** Reads nothing. */
   public int hashOfNextString() {
     int start = at;
-    int hash = count();
-    int from = take(hash);
-    for (int i = Math.max(from, at - Integer.BYTES); i < at; i++) {
-      hash = 31 * hash + buffer[i];
+    int next = take(count());
+    long hash = 0;
+    for (; next + Long.BYTES <= at; next += Long.BYTES) {
+      hash = (hash + (long) ByteWriter.LONGS.get(buffer, next)) * SCATTER;
+      hash ^= hash >>> Integer.SIZE;
+    }
+    for (; next < at; next++) {
+      hash = 31 * hash + buffer[next];
     }
     at = start;
-    return hash;
+    return (int) ((hash * SCATTER) >>> Integer.SIZE);
   }
 
   /** Reads a byte if it has that value, and otherwise reads nothing. */

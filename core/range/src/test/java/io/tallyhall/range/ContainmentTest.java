@@ -55,12 +55,12 @@ class ContainmentTest {
     }
 
     @Override
-    public void stepAside() {
+    protected void steppedAside() {
       throw new Bug();
     }
 
     @Override
-    public void reply(Answer answer) {
+    protected void deliver(Answer answer) {
       answers.add(answer);
     }
   }

@@ -63,18 +63,40 @@ public final class KeyCommandCodec {
     }
   }
 
-  /** A charge leaves out the key and the owner. */
-  public static void writeAdmit(Command.Admit admit, ByteWriter out) {
-    writeDetails(admit.details(), out);
-    Tag tag = tagOf(admit.ttlMs(), admit.owner());
-    admit.cost().write(start(tag, admit.position(), out).varint(admit.rank()));
+  private static void writeAdmit(Command.Admit it, ByteWriter out) {
+    writeAdmit(
+        it.position(),
+        it.rank(),
+        it.cost(),
+        it.ttlMs(),
+        it.key(),
+        it.owner(),
+        it.proof(),
+        it.details(),
+        out);
+  }
+
+  /** The fields of a {@link Command.Admit}. A charge leaves out the key and the owner. */
+  public static void writeAdmit(
+      Position position,
+      int rank,
+      Cost cost,
+      long ttlMs,
+      byte[] key,
+      String owner,
+      Proof proof,
+      @Nullable Details details,
+      ByteWriter out) {
+    writeDetails(details, out);
+    Tag tag = tagOf(ttlMs, owner);
+    cost.write(start(tag, position, out).varint(rank));
     if (tag != Tag.CHARGE) {
-      out.varint(admit.ttlMs()).bytes(admit.key());
+      out.varint(ttlMs).bytes(key);
     }
     if (tag == Tag.OWNED_RESERVE) {
-      out.string(admit.owner());
+      out.string(owner);
     }
-    admit.proof().write(out);
+    proof.write(out);
   }
 
   public static void writeCommit(Command.Commit commit, ByteWriter out) {

@@ -98,7 +98,9 @@ public record ExpiryOrder(LedgerState ledger, Account account, long nowMs) {
   /** Whether the hold's end must wait at its holder. */
   public boolean mustWait(HoldTerms hold, @Nullable Cost work) {
     long atMs = Math.min(nowMs, holds().endOf(hold, nowMs));
-    if ((waitsForAHold(hold.position(), hold.askToEnd(work), atMs) && !isOrderedAtHome(hold))
+    if ((overtakesAHold(atMs)
+            && waitsForAHold(hold.position(), hold.askToEnd(work), atMs)
+            && !isOrderedAtHome(hold))
         || (!account.keepsOrder() && overruns().needHome(hold.limits(), atMs))) {
       return true;
     } else if (!account.keepsOrder()) {

@@ -116,7 +116,7 @@ final class HoldRules {
             && !prepare(account, expiryOrder(account).askToEnd(hold, work), proof))) {
       return Outcome.Plain.SHORT;
     } else if (!hold.cost().covers(work)) {
-      return commitExcess(account, hold, hold.committed(asked, form), form, proof);
+      return commitExcess(accounts.edit(account), hold, hold.committed(asked, form), form, proof);
     }
     countCoveredEnd(account, hold, work);
     if (!hold.isReportedBy(form)) {
@@ -169,7 +169,7 @@ final class HoldRules {
 
   /** All or none, on the limits and in the periods that admitted it. */
   private Outcome grow(HoldTerms hold, Cost size, Proof proof) {
-    Account account = withPeriodsOf(hold);
+    Account account = accounts.edit(withPeriodsOf(hold));
     Cost growing = Rulebook.of(ledger).growthOf(hold, size);
     if (account.limitSet().isSuspended()
         || !hold.countsAgainstAll(account.limitSet().limitsOn(growing))) {
@@ -223,8 +223,9 @@ final class HoldRules {
   }
 
   private Account withPeriodsOf(HoldTerms hold) {
-    Account account = accounts.edit(accounts.get(hold.position(), hold.rank()));
+    Account account = accounts.editAmounts(accounts.get(hold.position(), hold.rank()));
     if (!account.hasPeriods(hold.limits(), hold.decidedAtMs())) {
+      accounts.edit(account);
       List<Period> periods = whole(hold).periods();
       for (int i = 0; i < periods.size(); i++) {
         account.open(hold.limits()[i], periods.get(i), hold.decidedAtMs(), ledger.timeMs());

@@ -75,7 +75,7 @@ final class KeyRules {
 
   /** The whole decision on a charge or a reserve. The first reason that applies is the outcome. */
   private Outcome admit(CommandRow call, long timeMs) {
-    Account account = accounts.edit(accounts.get(call.position, call.rank));
+    Account account = accounts.editAmounts(accounts.get(call.position, call.rank));
     Use use = call.isReserve() ? Use.HOLD : Use.CHARGE;
     Cost cost = call.cost();
     int[] limits = account.limitSet().limitsOn(cost);
@@ -103,6 +103,7 @@ final class KeyRules {
     // What is free in this range fits, unless a subject or member has a limit too.
     boolean isFree = isFreeHere(account, use, limits, cost, timeMs);
     if (!isFree || account.limitSet().hasUnpooled()) {
+      accounts.edit(account);
       Party party = Details.partyOf(call.details);
       if (account.limitSet().needingMoreThan(party, cost) != null) {
         return Outcome.Plain.NEEDS_A_PARTY;

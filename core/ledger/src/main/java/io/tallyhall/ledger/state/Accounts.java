@@ -169,6 +169,18 @@ public final class Accounts implements LedgerPart<Accounts> {
 
   public Account edit(Account account) {
     chargeRows.forget(account.slot());
+    return own(account);
+  }
+
+  /**
+   * Only for moving amounts between free, held and used. A charge's row reads what is free each
+   * time, so it stays, unless a wallet or a credit may take note of the move.
+   */
+  public Account editAmounts(Account account) {
+    return account.limitSet().hasWallets() || account.hasCredit() ? edit(account) : own(account);
+  }
+
+  private Account own(Account account) {
     Account owned = account.ownedBy(token);
     if (!owned.equals(account)) {
       store(owned);

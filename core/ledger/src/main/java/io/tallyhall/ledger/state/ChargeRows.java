@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * For each workspace that was lately charged, a flat row with all that its next {@link PlainCharge}
  * needs. That is three cache lines, where the account's objects take nine. The rows are only a
- * cache: any other edit of an account ends its row. See journal/peak.md.
+ * cache: an edit of more than an account's amounts ends its row. See journal/peak.md.
  *
  * <p>The state's budget does not count them, so that a charge cannot use it up. They take at most a
  * quarter as much as the accounts, and their table at most 3 MiB for a range.
@@ -80,8 +80,10 @@ public final class ChargeRows {
             cost.amount(0));
   }
 
-  /** After a charge on one meter, for which the account has been edited. */
+  /** After a charge on one meter that the account has judged. */
   public void remember(Account account, Cost cost, long timeMs) {
+    // A workspace has at most one row, or an edit would leave the other.
+    forget(account.slot());
     int[] limits = account.limitSet().limitsOn(cost);
     if (!PlainCharge.suits(account, limits, timeMs)) {
       return;

@@ -13,6 +13,7 @@ import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.HoldTerms;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
@@ -27,11 +28,27 @@ class ChargeRowsTest {
   private final Random random = new Random(1);
   private final Ledger ledger = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
   private final Ledger withoutRows = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+  private final List<Position> held = new ArrayList<>();
   private long changes;
+  private boolean withHolds;
+  private int endedHolds;
   private int chargesByRow;
 
   @Test
   void rowsChangeNoOutcomeAndNoImage() {
+    compareTheLedgers();
+    assertThat(chargesByRow).isGreaterThan(5_000);
+  }
+
+  @Test
+  void norDoThoseThatOutlastHolds() {
+    withHolds = true;
+    compareTheLedgers();
+    assertThat(chargesByRow).isGreaterThan(2_000);
+    assertThat(endedHolds).isGreaterThan(500);
+  }
+
+  private void compareTheLedgers() {
     for (int number = 0; number < 20; number++) {
       put("w" + number, "a", "t");
       put("w" + number, "b", "u");
@@ -44,7 +61,6 @@ class ChargeRowsTest {
       }
       assertThat(piecesOf(frozen)).isEqualTo(whenFrozen);
     }
-    assertThat(chargesByRow).isGreaterThan(5_000);
   }
 
   @Test
@@ -77,6 +93,17 @@ class ChargeRowsTest {
       put(name, random.nextBoolean() ? "a" : "c", "t");
     } else if (kind < 4) {
       limits.limits().forEach(limit -> apply(new Command.Open(home, name, limit.id(), minute())));
+    } else if (kind >= 44 && !held.isEmpty()) {
+      Position key = held.remove(random.nextInt(held.size()));
+      HoldTerms hold = ledger.state().holds().terms(key);
+      if (hold != null) {
+        Cost work = Cost.of(hold.cost().meter(0), random.nextInt(150));
+        apply(
+            kind == 44
+                ? new Command.Release(key)
+                : new Command.Commit(key, work, true, Proof.NONE));
+        endedHolds++;
+      }
     } else {
       Amounts amounts = Amounts.of(kind < 8 ? "u" : "t", random.nextInt(100));
       Cost cost = requireNonNull(limits.costOf(amounts));
@@ -85,7 +112,11 @@ class ChargeRowsTest {
       assertThat(byRow).isIn(null, cost);
       chargesByRow += byRow == null ? 0 : 1;
       Position key = new Position(home.workspace(), 1, random.nextLong());
-      apply(new Command.Admit(key, 0, cost, 0, new byte[0], "", Proof.NONE));
+      long ttlMs = withHolds && kind % 8 == 7 ? 10 * MINUTE_MS : 0;
+      apply(new Command.Admit(key, 0, cost, ttlMs, new byte[ttlMs == 0 ? 0 : 1], "", Proof.NONE));
+      if (ttlMs > 0) {
+        held.add(key);
+      }
     }
   }
 

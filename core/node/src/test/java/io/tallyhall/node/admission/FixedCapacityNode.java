@@ -153,7 +153,7 @@ final class FixedCapacityNode {
               }
 
               @Override
-              public void reply(Answer answer) {
+              protected void deliver(Answer answer) {
                 leave(id, place, answer, now, queuedNanos);
               }
             };

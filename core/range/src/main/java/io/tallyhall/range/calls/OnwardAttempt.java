@@ -20,12 +20,12 @@ final class OnwardAttempt extends RangeAttempt {
   }
 
   @Override
-  public void reply(Answer answer) {
+  protected void deliver(Answer answer) {
     first.reply(answer);
   }
 
   @Override
-  public void stepAside() {
+  protected void steppedAside() {
     first.stepAside();
   }
 

@@ -58,7 +58,7 @@ public final class PinWatch extends RangeAttempt {
   }
 
   @Override
-  public void reply(Answer answer) {
+  protected void deliver(Answer answer) {
     if (keyHasEnded(answer)) {
       Position binding = position().movedBy(((Request.Decide) request()).offset());
       if (!term.pipeline().owns(binding)) {
@@ -97,7 +97,7 @@ public final class PinWatch extends RangeAttempt {
   }
 
   @Override
-  public void stepAside() {
+  protected void steppedAside() {
     watched.stepAside();
   }
 

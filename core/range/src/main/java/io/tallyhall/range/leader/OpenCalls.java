@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
-import io.tallyhall.storage.KeyRecords;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,19 +18,23 @@ public final class OpenCalls {
   public static final Answer FAILED =
       AttemptStep.inDoubt("this node met a fault, which is in its log");
 
-  private final List<Call> held = new ArrayList<>();
-  private @Nullable Call newest;
+  private final List<RangeAttempt> held = new ArrayList<>();
+
+  /** Each call knows its slot here, so answering it loads no other call. */
+  private final ArrayList<@Nullable RangeAttempt> slots = new ArrayList<>();
+
+  private final IntArrayList vacantSlots = new IntArrayList();
   private boolean holding;
 
-  /** Returns the attempt to make in its place. */
-  public RangeAttempt open(RangeAttempt attempt) {
-    Call call = new Call(attempt);
-    call.older = newest;
-    if (newest != null) {
-      newest.newer = call;
+  public void open(RangeAttempt call) {
+    call.openIn = this;
+    if (vacantSlots.isEmpty()) {
+      call.slot = slots.size();
+      slots.add(call);
+    } else {
+      call.slot = vacantSlots.popInt();
+      slots.set(call.slot, call);
     }
-    newest = call;
-    return call;
   }
 
   /** Answers wait from now on, since the entry that they come from may yet throw. */
@@ -41,7 +45,8 @@ public final class OpenCalls {
   public void releaseAnswers() {
     holding = false;
     for (int i = 0; i < held.size(); i++) {
-      held.get(i).deliver();
+      RangeAttempt call = held.get(i);
+      call.deliver(requireNonNull(call.answer));
     }
     held.clear();
   }
@@ -53,76 +58,23 @@ public final class OpenCalls {
   }
 
   List<RangeAttempt> within(Bounds bounds) {
-    List<RangeAttempt> calls = new ArrayList<>();
-    for (Call call = newest; call != null; call = call.older) {
-      if (bounds.contains(call.position())) {
-        calls.add(call);
-      }
-    }
-    return calls.reversed();
+    return slots.stream().filter(call -> call != null && bounds.contains(call.position())).toList();
   }
 
-  private final class Call extends RangeAttempt {
-    private final RangeAttempt caller;
-    private @Nullable Call older;
-    private @Nullable Call newer;
-    private @Nullable Answer answer;
-    private boolean hasFailed;
-
-    Call(RangeAttempt caller) {
-      super(caller);
-      this.caller = caller;
-    }
-
-    @Override
-    @SuppressWarnings("ReferenceEquality")
-    public void reply(Answer given) {
-      hasFailed |= given == FAILED;
-      if (answer == null) {
-        answer = given;
-        unlink();
-        if (holding) {
-          held.add(this);
-        } else {
-          deliver();
-        }
-      } else if (!hasFailed) {
-        throw new AssertionError("an attempt got a second answer: " + given);
-      }
-    }
-
-    private void deliver() {
-      caller.reply(requireNonNull(answer));
-    }
-
-    private void unlink() {
-      if (older != null) {
-        older.newer = newer;
-      }
-      if (newer != null) {
-        newer.older = older;
+  @SuppressWarnings("ReferenceEquality")
+  void reply(RangeAttempt call, Answer answer) {
+    call.hasFailed |= answer == FAILED;
+    if (call.answer == null) {
+      call.answer = answer;
+      slots.set(call.slot, null);
+      vacantSlots.push(call.slot);
+      if (holding) {
+        held.add(call);
       } else {
-        newest = older;
+        call.deliver(answer);
       }
-      older = null;
-      newer = null;
-    }
-
-    @Override
-    public void stepAside() {
-      if (answer == null) {
-        caller.stepAside();
-      }
-    }
-
-    @Override
-    public KeyRecords.@Nullable Stored knownRecord() {
-      return caller.knownRecord();
-    }
-
-    @Override
-    public int caller() {
-      return caller.caller();
+    } else if (!call.hasFailed) {
+      throw new AssertionError("an attempt got a second answer: " + answer);
     }
   }
 }

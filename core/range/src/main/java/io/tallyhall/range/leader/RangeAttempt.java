@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at a request. It is answered exactly once. The thread that decodes the request makes
- * it, and the decision thread only reads it.
+ * it, and has it back with its answer.
  */
 public abstract class RangeAttempt {
   private final Request request;
@@ -19,30 +19,38 @@ public abstract class RangeAttempt {
   private long filesRuledOut = KeyRecords.NOTHING_RULED_OUT;
   private long filesRuledOutOnward = KeyRecords.NOTHING_RULED_OUT;
 
+  // For OpenCalls. An object of its own would be one more cache miss at each step.
+  @Nullable OpenCalls openIn;
+  int slot;
+  @Nullable Answer answer;
+  boolean hasFailed;
+
   protected RangeAttempt(Request request, Position position, long deadlineNanos) {
     this.request = request;
     this.position = position;
     this.deadlineNanos = deadlineNanos;
   }
 
-  /** For one that stands in for that attempt. */
-  RangeAttempt(RangeAttempt other) {
-    this(other.request, other.position, other.deadlineNanos);
-    filesRuledOut = other.filesRuledOut;
-    filesRuledOutOnward = other.filesRuledOutOnward;
-  }
-
   public static RangeAttempt of(
       Request request, Position position, long deadlineNanos, Consumer<Answer> caller) {
     return new RangeAttempt(request, position, deadlineNanos) {
       @Override
-      public void reply(Answer answer) {
+      protected void deliver(Answer answer) {
         caller.accept(answer);
       }
     };
   }
 
-  public abstract void reply(Answer answer);
+  public final void reply(Answer given) {
+    if (openIn == null) {
+      deliver(given);
+    } else {
+      openIn.reply(this, given);
+    }
+  }
+
+  /** Takes the one answer to its caller. */
+  protected abstract void deliver(Answer answer);
 
   /**
    * Its key's record, if it has passed the time gate for that. The record may have expired since.
@@ -55,7 +63,13 @@ public abstract class RangeAttempt {
    * It now waits for the disk, another range or another attempt. How long that takes says nothing
    * of this node's speed, so it gives up its place among the calls that the node is working on.
    */
-  public void stepAside() {}
+  public final void stepAside() {
+    if (answer == null) {
+      steppedAside();
+    }
+  }
+
+  protected void steppedAside() {}
 
   /** It has waited that long for the thread or the log, and now starts. */
   public void queued(long nanos) {}
@@ -87,12 +101,12 @@ public abstract class RangeAttempt {
       }
 
       @Override
-      public void stepAside() {
+      protected void steppedAside() {
         RangeAttempt.this.stepAside();
       }
 
       @Override
-      public void reply(Answer answer) {
+      protected void deliver(Answer answer) {
         RangeAttempt.this.reply(answer);
       }
 
@@ -187,23 +201,29 @@ public abstract class RangeAttempt {
       touched += attempt.touch();
     }
     for (RangeAttempt attempt : attempts) {
-      touched += attempt.position.keyLow() + (attempt.request.settles() ? 1 : 0);
+      touched += attempt.position.workspace() + attempt.position.keyLow();
     }
     Prefetch.keep(touched);
   }
 
-  /** Loads the attempt itself, which lies on two cache lines. */
+  /** Loads the attempt itself, which lies on up to three cache lines. */
   final long touch() {
-    return deadlineNanos + caller();
+    return deadlineNanos + (answer == null ? 0 : 1) + caller();
   }
 
   /** Loads the rest, which starting it will read. It may have waited in a backlog since. */
   long touchRequest() {
     return request instanceof Request.Decide decide
-        ? (decide.ttlMs() == 0 ? 0 : decide.keyBytes().length)
+        ? (decide.ttlMs() == 0 ? 0 : touchKey(decide.keyBytes()))
             + decide.amounts().size()
+            + decide.owner().length()
+            + decide.offset()
             + decide.workspace().length()
         : 0;
+  }
+
+  private static int touchKey(byte[] key) {
+    return key[key.length - 1];
   }
 
   /** Whether it is a charge, a reserve or a record. */

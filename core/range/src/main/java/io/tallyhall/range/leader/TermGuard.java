@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ public final class TermGuard {
   /** By their hashes. The next leader tries their chores again. */
   private final Set<Long> workspacesPutOff = new HashSet<>();
 
+  /** The call whose work threw last, unless that was no call's. */
+  private @Nullable RangeAttempt lastThrower;
+
   private boolean hasFaulted;
   private boolean distrusted;
   private boolean ending;
@@ -56,7 +60,7 @@ public final class TermGuard {
   }
 
   /** If so, none of the leader's code runs any more, except to end its term. */
-  boolean isDistrusted() {
+  public boolean isDistrusted() {
     return distrusted;
   }
 
@@ -67,13 +71,30 @@ public final class TermGuard {
 
   /** An exception fails only that call, if there is one. Returns whether the work ended well. */
   public boolean run(@Nullable RangeAttempt call, Runnable work) {
-    Throwable fault = distrusted ? null : attempt(call, work);
-    if (fault != null && call != null) {
-      fail(call, fault);
+    return endRun(distrusted ? null : attempt(call, work, Runnable::run));
+  }
+
+  /** The same, with no lambda made for each call. */
+  public void runOn(RangeAttempt call, Consumer<RangeAttempt> work) {
+    endRun(distrusted ? null : attempt(call, call, work));
+  }
+
+  private boolean endRun(@Nullable Throwable fault) {
+    if (fault != null && lastThrower != null) {
+      fail(lastThrower, fault);
     } else if (fault != null) {
       distrust(fault);
     }
     return fault == null && !distrusted;
+  }
+
+  /**
+   * Within {@link #run}, for a loop over many calls: the work is now for that one, and an exception
+   * fails it alone and ends the run. False if no more work may be done.
+   */
+  public boolean turnTo(RangeAttempt call) {
+    node.call = call;
+    return !distrusted;
   }
 
   /** Tells a step something, as work for its call if it has one. */
@@ -83,7 +104,7 @@ public final class TermGuard {
 
   /** For work that only proposes what is due, which the ledger checks. It fails no call. */
   public void runChore(Runnable chore) {
-    Throwable fault = distrusted ? null : attempt(null, chore);
+    Throwable fault = distrusted ? null : attempt(null, chore, Runnable::run);
     if (fault != null) {
       report("A range puts off work that is due", fault);
     }
@@ -97,7 +118,7 @@ public final class TermGuard {
     if (hasFaulted && workspacesPutOff.contains(workspace.workspace())) {
       return false;
     }
-    Throwable fault = distrusted ? null : attempt(null, part);
+    Throwable fault = distrusted ? null : attempt(null, part, Runnable::run);
     if (fault != null) {
       workspacesPutOff.add(workspace.workspace());
       report("A workspace's work that is due is put off", fault);
@@ -121,7 +142,7 @@ public final class TermGuard {
 
   /** For a part of ending the term, which runs whatever has gone before. */
   public void runEnding(Runnable work) {
-    Throwable fault = attempt(null, work);
+    Throwable fault = attempt(null, work, Runnable::run);
     if (fault != null) {
       distrust(fault);
     }
@@ -163,15 +184,16 @@ public final class TermGuard {
     }
   }
 
-  private @Nullable Throwable attempt(@Nullable RangeAttempt call, Runnable work) {
+  private <T> @Nullable Throwable attempt(@Nullable RangeAttempt call, T on, Consumer<T> work) {
     TermGuard outerGuard = node.guard;
     RangeAttempt outerCall = node.call;
     node.guard = this;
     node.call = call;
     try {
-      work.run();
+      work.accept(on);
       return null;
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      lastThrower = node.call;
       return e;
     } finally {
       node.guard = outerGuard;

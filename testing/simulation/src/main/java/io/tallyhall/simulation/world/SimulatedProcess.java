@@ -193,7 +193,7 @@ public final class SimulatedProcess implements Clock {
           private long queuedNanos;
 
           @Override
-          public void stepAside() {
+          protected void steppedAside() {
             machine.release().leaderCalled();
             admission.stepAside(place, nanos() - came, queuedNanos);
           }
@@ -210,7 +210,7 @@ public final class SimulatedProcess implements Clock {
           }
 
           @Override
-          public void reply(Answer answer) {
+          protected void deliver(Answer answer) {
             admission.answered(place, answer, nanos() - came, queuedNanos);
             caller.accept(answer);
           }
