@@ -40,6 +40,38 @@ def test_a_node_that_decides_nothing_is_left_even_for_a_silent_one() -> None:
     assert nodes.current == silent
 
 
+def test_a_client_leaves_the_nodes_that_ask_and_stays_with_the_last() -> None:
+    hosts: list[str] = []
+
+    def ask_to_leave(request: httpx.Request) -> httpx.Response:
+        hosts.append(request.url.host)
+        body = {"status": "ok", "limits": []}
+        return httpx.Response(200, json=body, headers={"Tallyhall-Elsewhere": "true"})
+
+    client = Client(URLS, transport=httpx.MockTransport(ask_to_leave))
+    assert all(client.limits("w") for _ in range(5))
+    assert sorted(hosts[:3]) == ["a", "b", "c"]
+    assert hosts[3:] == [hosts[2]] * 2
+
+
+def test_a_node_that_asked_to_be_left_is_not_probed_but_beats_a_silent_one(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("time.monotonic", lambda: 100.0)
+    nodes = Nodes(URLS)
+    first, second, third = nodes.urls
+    nodes.asked_to_leave(first)
+    assert not nodes.begins_probe(1_000)
+    nodes.fell_silent(second, 98)
+    nodes.fell_silent(third, 98)
+    assert nodes.current == first
+
+
+def test_the_clients_that_leave_one_node_go_to_different_ones() -> None:
+    moves = {(nodes.current, nodes.spare(100)) for nodes in (Nodes(URLS) for _ in range(500))}
+    assert len(moves) == 6
+
+
 @pytest.mark.parametrize("code", [200, 503])
 def test_a_client_goes_back_to_its_own_node_only_once_that_is_ready(
     monkeypatch: pytest.MonkeyPatch, code: int
@@ -54,7 +86,7 @@ def test_a_client_goes_back_to_its_own_node_only_once_that_is_ready(
     assert probe
     assert probe.node + probe.path == f"{nodes.own}/health/ready"
     assert batcher.take() is None
-    probe.begin(code, "")
+    probe.begin(code, {})
     batcher.ended(probe, None)
     assert (nodes.current == nodes.own) == (code == 200)
 

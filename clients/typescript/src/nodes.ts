@@ -1,7 +1,7 @@
 import { type AnyAnswer, isUndecided } from "./replies.js";
 
 const URL_PARTS = /^(https?:\/\/)(?:([^/?#]*)@)?([^@]+)$/;
-/** How long a node that gave no response is avoided. */
+/** How long a node is avoided that gave no response, or asked to be left. */
 const SILENT_MS = 30_000;
 /** A node that has decided a call this lately is working, whatever else it refuses. */
 const WORKING_MS = 1_000;
@@ -10,17 +10,18 @@ const LINGERING_MS = 3_000;
 const NEVER = Number.NEGATIVE_INFINITY;
 
 /**
- * Stays with one node until it fails or refuses, then tries the next. It goes back to its `own`
- * once that is ready, or restarts would leave all clients on one node.
+ * Stays with one node until it fails, refuses or asks to be left, then tries the next. It goes back
+ * to its `own` once that is ready, or restarts would leave all clients on one node.
  */
 export class Nodes {
   current: string;
-  readonly own: string;
+  own: string;
   /** Without any user and password, so that no message or log can show them. */
   readonly urls: string[];
   /** The `Authorization` header for each URL that had a user. */
   readonly logins = new Map<string, string>();
   readonly #silentAt = new Map<string, number>();
+  readonly #askedAt = new Map<string, number>();
   readonly #decidedAt = new Map<string, number>();
   #probeAt = 0;
 
@@ -37,8 +38,12 @@ export class Nodes {
       }
       return `${scheme}${rest}`;
     });
-    this.urls = [...new Set(bare)];
-    this.own = `${this.urls[Math.floor(Math.random() * this.urls.length)]}`;
+    // In an order of its own, or all the clients that leave a node would go to the same one.
+    this.urls = [];
+    for (const url of new Set(bare)) {
+      this.urls.splice(Math.floor(Math.random() * (this.urls.length + 1)), 0, url);
+    }
+    this.own = `${this.urls[0]}`;
     this.current = this.own;
   }
 
@@ -71,15 +76,25 @@ export class Nodes {
     }
   }
 
+  /** The client does not come back by itself, since that node stays ready meanwhile. */
+  askedToLeave(url: string): void {
+    this.#askedAt.set(url, performance.now());
+    this.#leave(url, false);
+    if (url === this.own) {
+      this.own = this.current;
+    }
+  }
+
   /** The node for the copy of a call whose answer is overdue. */
   get spare(): string {
     const best = this.#nextBest;
-    return this.#msSinceSilent(best) < LINGERING_MS ? this.current : best;
+    return msSince(this.#silentAt.get(best)) < LINGERING_MS ? this.current : best;
   }
 
   #leave(url: string, evenForSilent: boolean): void {
     const best = url === this.current ? this.#nextBest : url;
-    if (best !== url && (evenForSilent || this.#msSinceSilent(best) === SILENT_MS)) {
+    const isAvoided = (at: Map<string, number>) => msSince(at.get(best)) < SILENT_MS;
+    if (best !== url && (evenForSilent || ![this.#silentAt, this.#askedAt].some(isAvoided))) {
       this.current = best;
       this.#probeAt = performance.now() + SILENT_MS;
     }
@@ -88,13 +103,16 @@ export class Nodes {
   get #nextBest(): string {
     const [at, now] = [this.urls.indexOf(this.current), performance.now()];
     const others = [...this.urls.slice(at + 1), ...this.urls.slice(0, at)];
-    others.sort((a, b) => this.#msSinceSilent(b, now) - this.#msSinceSilent(a, now));
+    // The sort is stable, so silence counts most.
+    for (const times of [this.#askedAt, this.#silentAt]) {
+      others.sort((a, b) => msSince(times.get(b), now) - msSince(times.get(a), now));
+    }
     return others[0] ?? this.current;
   }
+}
 
-  #msSinceSilent(url: string, now = performance.now()): number {
-    return Math.min(now - (this.#silentAt.get(url) ?? NEVER), SILENT_MS);
-  }
+function msSince(at = NEVER, now = performance.now()): number {
+  return Math.min(now - at, SILENT_MS);
 }
 
 function basic(login: string): string {

@@ -4,9 +4,11 @@ import { Client } from "tallyhall";
 import { Nodes } from "../dist/nodes.js";
 import { ALLOWED, LOST, ONE } from "./script.js";
 
+const URLS = ["http://a", "http://b", "http://c"];
+
 test("refusals do not lead back to a silent node", (t) => {
   t.mock.method(performance, "now", () => 100);
-  const nodes = new Nodes(["http://a", "http://b", "http://c"]);
+  const nodes = new Nodes(URLS);
   const dead = nodes.current;
   nodes.fellSilent(dead, 0);
   for (let turn = 0; turn < 4; turn++) {
@@ -43,6 +45,40 @@ test("a client goes back to its own node only once that is ready", async (t) => 
     }
     assert.equal(asked.at(-1) === asked[0], isReady);
   }
+});
+
+test("a client leaves the nodes that ask, and stays with the last", async () => {
+  const hosts = [];
+  const fetch = async (url) => {
+    hosts.push(new URL(url).host);
+    const headers = { "Tallyhall-Elsewhere": "true" };
+    return Response.json({ workspace: "w", ...ALLOWED }, { headers });
+  };
+  const client = new Client(URLS, { fetch });
+  for (let call = 0; call < 5; call++) {
+    assert.equal((await client.check("w", ONE)).status, "allowed");
+  }
+  assert.deepEqual(hosts.slice(0, 3).sort(), ["a", "b", "c"]);
+  assert.deepEqual(hosts.slice(3), [hosts[2], hosts[2]]);
+});
+
+test("a node that asked to be left is not probed, but beats a silent one", (t) => {
+  let now = 100;
+  t.mock.method(performance, "now", () => now);
+  const nodes = new Nodes(URLS);
+  const [first, second, third] = nodes.urls;
+  nodes.askedToLeave(first);
+  now += 60_000;
+  assert.equal(nodes.beginsProbe(), false);
+  nodes.askedToLeave(first);
+  nodes.fellSilent(second, now);
+  nodes.fellSilent(third, now);
+  assert.equal(nodes.current, first);
+});
+
+test("the clients that leave one node go to different ones", () => {
+  const all = Array.from({ length: 500 }, () => new Nodes(URLS));
+  assert.equal(new Set(all.map(({ current, spare }) => current + spare)).size, 6);
 });
 
 test("a password is sent and never shown", async () => {

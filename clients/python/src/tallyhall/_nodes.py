@@ -11,7 +11,7 @@ from urllib.parse import unquote_to_bytes
 from tallyhall._answers import UNDECIDED, Status
 
 _URL = re.compile(r"(https?://)(?:([^/?#]*)@)?([^@]+)")
-# How long a node that gave no response is avoided.
+# How long a node is avoided that gave no response, or asked to be left.
 _SILENT_SECONDS = 30.0
 # A node that has decided a call this lately is working, whatever else it refuses.
 _WORKING_SECONDS = 1.0
@@ -20,7 +20,7 @@ _LINGERING_SECONDS = 3.0
 
 
 class Nodes:
-    """Stays with one node until it fails or refuses, then tries the next.
+    """Stays with one node until it fails, refuses or asks to be left, then tries the next.
 
     It goes back to its `own` once that is ready, or restarts would leave all clients on one node.
     `urls` are without any user and password, so that no message or log can show them.
@@ -33,11 +33,13 @@ class Nodes:
             shown = [re.sub(".*@", "...@", url) for url in given]
             raise ValueError(f"give one or more URLs such as http://127.0.0.1:7400, not {shown}")
         self.headers = {match[1] + match[3]: _login_headers(match[2]) for match in parts}
-        self.urls = list(self.headers)
+        # In an order of its own, or all the clients that leave a node would go to the same one.
+        self.urls = random.sample(list(self.headers), len(self.headers))
         self.epoch = 0
-        self.current = self.own = random.choice(self.urls)
+        self.current = self.own = self.urls[0]
         self._probe_at = math.inf
         self._silent_at = dict.fromkeys(self.urls, -math.inf)
+        self._asked_at = dict.fromkeys(self.urls, -math.inf)
         self._decided_at = dict.fromkeys(self.urls, -math.inf)
 
     def headers_for(self, url: str) -> dict[str, str]:
@@ -65,6 +67,13 @@ class Nodes:
             self._silent_at[url] = now
             self._leave(url, even_for_silent=True)
 
+    def asked_to_leave(self, url: str) -> None:
+        """The client does not come back by itself, since that node stays ready meanwhile."""
+        self._asked_at[url] = time.monotonic()
+        self._leave(url, even_for_silent=False)
+        if url == self.own:
+            self.own = self.current
+
     def begins_probe(self, now: float) -> bool:
         if self.current == self.own or now < self._probe_at:
             return False
@@ -79,14 +88,23 @@ class Nodes:
     def _leave(self, url: str, *, even_for_silent: bool) -> None:
         now = time.monotonic()
         best = self._next_best(now)
-        may_go = even_for_silent or now - self._silent_at[best] >= _SILENT_SECONDS
+        may_go = (
+            even_for_silent
+            or now - max(self._silent_at[best], self._asked_at[best]) >= _SILENT_SECONDS
+        )
         if url == self.current != best and may_go:
             self.current, self._probe_at = best, now + _SILENT_SECONDS
 
     def _next_best(self, now: float) -> str:
         at, forgiven = self.urls.index(self.current), now - _SILENT_SECONDS
         others = self.urls[at + 1 :] + self.urls[:at] or self.urls
-        return min(others, key=lambda other: max(self._silent_at[other], forgiven))
+        return min(
+            others,
+            key=lambda url: (
+                max(self._silent_at[url], forgiven),
+                max(self._asked_at[url], forgiven),
+            ),
+        )
 
 
 def _login_headers(login: str | None) -> dict[str, str]:

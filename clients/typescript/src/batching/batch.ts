@@ -29,6 +29,8 @@ export class Batch {
   readonly sentAt = performance.now();
   /** The request failed, or ran out of time. */
   hasFailed = false;
+  /** The node has asked that later requests go to another. */
+  isAskedToLeave = false;
   readonly #entries: Entry[];
   readonly #listener: Listener;
 
@@ -64,6 +66,7 @@ export class Batch {
         begin: (status, header) => {
           code = status;
           keepHighestEpoch(http.headers, header(EPOCH));
+          this.isAskedToLeave = header("tallyhall-elsewhere") !== "";
           isStream =
             code === 200 && this.#entries.length > 1 && header("content-type").startsWith(NDJSON);
         },

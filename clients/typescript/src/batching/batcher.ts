@@ -167,6 +167,10 @@ export class Batcher {
       return;
     }
     this.#forget(entry);
+    if (batch.isAskedToLeave) {
+      batch.isAskedToLeave = false;
+      this.#nodes.askedToLeave(batch.node);
+    }
     if (batch.hasFailed) {
       this.#nodes.fellSilent(batch.node, batch.sentAt);
     } else {

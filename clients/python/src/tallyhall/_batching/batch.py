@@ -2,7 +2,7 @@
 
 import json
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import httpx
@@ -51,10 +51,14 @@ class Batch:
         self.streams = False
         self.unread = bytearray()
 
-    def begin(self, code: int, content_type: str, epoch: str = "") -> None:
-        self._nodes.saw_epoch(epoch)
+    def begin(self, code: int, headers: Mapping[str, str]) -> None:
+        """The headers' names are in lower case."""
+        self._nodes.saw_epoch(headers.get("tallyhall-epoch", ""))
+        if "tallyhall-elsewhere" in headers:
+            self._nodes.asked_to_leave(self.node)
         self._code = code
-        self.streams = code == 200 and len(self.entries) > 1 and content_type.startswith(_NDJSON)
+        has_lines = headers.get("content-type", "").startswith(_NDJSON)
+        self.streams = code == 200 and len(self.entries) > 1 and has_lines
 
     def read(self, data: bytes) -> Answers:
         """The answers that this piece of the body completes."""
@@ -94,7 +98,7 @@ class Probe(Batch):
         self.timeout, self.deadline = _MAX_SECONDS, now + _MAX_SECONDS
         self.streams, self.unread = False, bytearray()
 
-    def begin(self, code: int, content_type: str, epoch: str = "") -> None:
+    def begin(self, code: int, headers: Mapping[str, str]) -> None:
         if code == 200:
             self._nodes.current = self.node
 

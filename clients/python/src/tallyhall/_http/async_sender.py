@@ -13,7 +13,7 @@ from tallyhall._answers import Answer
 from tallyhall._batching.batch import Batch
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
-from tallyhall._http.httpx_request import begin_response, httpx_request
+from tallyhall._http.httpx_request import httpx_request
 
 
 class Pool(Protocol):
@@ -115,7 +115,7 @@ class HttpxPool:
         try:
             async with client.stream(**self._request(batch)) as response:
                 self._slow_to_connect.discard(batch.node)
-                begin_response(batch, response)
+                batch.begin(response.status_code, response.headers)
                 async for data in response.aiter_bytes():
                     received(data)
         except httpx.TimeoutException as error:

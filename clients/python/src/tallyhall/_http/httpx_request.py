@@ -1,8 +1,6 @@
-"""A batch as a request and its response in httpx."""
+"""A batch as a request in httpx."""
 
 from typing import Any
-
-import httpx
 
 from tallyhall._batching.batch import Batch
 
@@ -15,8 +13,3 @@ def httpx_request(batch: Batch) -> dict[str, Any]:
         "content": batch.content or None,
         "timeout": batch.timeout,
     }
-
-
-def begin_response(batch: Batch, response: httpx.Response) -> None:
-    header = response.headers.get
-    batch.begin(response.status_code, header("content-type", ""), header("tallyhall-epoch", ""))

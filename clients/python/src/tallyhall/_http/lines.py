@@ -9,7 +9,7 @@ from typing import Protocol
 import httpx
 
 from tallyhall._batching.batch import Batch
-from tallyhall._http.httpx_request import begin_response, httpx_request
+from tallyhall._http.httpx_request import httpx_request
 from tallyhall._http.wire import Endpoint, Wire
 
 _READ_BYTES = 1 << 16
@@ -91,7 +91,7 @@ class HttpxLine:
                 _check_time(batch)
 
         with self._client.stream(**httpx_request(batch), extensions={"trace": trace}) as response:
-            begin_response(batch, response)
+            batch.begin(response.status_code, response.headers)
             for data in response.iter_bytes():
                 received(data)
                 _check_time(batch)

@@ -58,10 +58,8 @@ class Wire:
             if type(event) is h11.Data:
                 received(event.data)
             elif type(event) is h11.Response:
-                headers = dict(event.headers)
-                content_type = headers.get(b"content-type", b"").decode("latin-1")
-                epoch = headers.get(b"tallyhall-epoch", b"").decode("latin-1")
-                batch.begin(event.status_code, content_type, epoch)
+                headers = {name.decode(): text.decode("latin-1") for name, text in event.headers}
+                batch.begin(event.status_code, headers)
             elif type(event) is h11.EndOfMessage:
                 if http.our_state is http.their_state is h11.DONE and not http.trailing_data[0]:
                     http.start_next_cycle()

@@ -232,15 +232,7 @@ class SecurityTest {
   @CsvSource({"TLSv1.3, keep-alive", "TLSv1.3, close", "TLSv1.2, close"})
   void theLastAnswerArrivesBeforeTheConnectionEnds(String version, String connection)
       throws IOException {
-    Address node = Address.parse(cluster.url(0).replace("https://", ""));
-    try (SSLSocket socket =
-        (SSLSocket)
-            ((JdkSslContext) trust)
-                .context()
-                .getSocketFactory()
-                .createSocket(node.host(), node.port())) {
-      socket.setEnabledProtocols(new String[] {version});
-      socket.setSoTimeout(30_000);
+    try (SSLSocket socket = dialHttp(version)) {
       String request =
           HttpProtocolTest.request("GET /health/live", "Connection: " + connection + "\r\n", "");
       socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
@@ -249,6 +241,34 @@ class SecurityTest {
       }
       assertThat(socket.getInputStream().readAllBytes()).asString().contains("200 OK", "\"ok\"");
     }
+  }
+
+  @Test
+  void pipelinedChargesAreAllAnsweredAfterTheCallerHasEndedItsSide() throws IOException {
+    String token = Files.readString(dir.resolve("ours/admin.token")).strip();
+    admin.putLimit("piped", "tokens", 100);
+    try (SSLSocket socket = dialHttp("TLSv1.3")) {
+      for (int key = 0; key < 20; key++) {
+        String body = "{'workspace':'piped','key':'k%d','amounts':{'tokens':1}}".formatted(key);
+        String request =
+            HttpProtocolTest.request(
+                "POST /v1/charge", "Authorization: Bearer " + token + "\r\n", body);
+        // A record for each.
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+      }
+      socket.shutdownOutput();
+      String answers = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      assertThat(answers.lines().filter(line -> line.contains("\"allowed\""))).hasSize(20);
+    }
+  }
+
+  private static SSLSocket dialHttp(String version) throws IOException {
+    Address node = Address.parse(cluster.url(0).replace("https://", ""));
+    var sockets = ((JdkSslContext) trust).context().getSocketFactory();
+    SSLSocket socket = (SSLSocket) sockets.createSocket(node.host(), node.port());
+    socket.setEnabledProtocols(new String[] {version});
+    socket.setSoTimeout(30_000);
+    return socket;
   }
 
   private static int receiptFromPeerPort(SslContext tls) throws IOException {

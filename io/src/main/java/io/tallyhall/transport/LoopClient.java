@@ -82,6 +82,11 @@ public final class LoopClient implements AutoCloseable {
     return resender;
   }
 
+  /** How many nodes it has a connection to. One that is unused for 15 s is closed. */
+  public int connections() {
+    return connections.size();
+  }
+
   /** Sends whatever is meant for {@code address} to a node in this process instead. */
   public void linkLocally(String address, LocalNode node) {
     localNodes.put(address, node);

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
 import io.tallyhall.api.Status;
-import io.tallyhall.server.net.HttpCaller;
+import io.tallyhall.server.net.OutboundHttp;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
@@ -23,6 +23,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -31,11 +33,10 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.hc.client5.http.ConnectTimeoutException;
 import org.apache.hc.client5.http.classic.HttpClient;
-import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
-import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.jspecify.annotations.Nullable;
 
 /** The addresses given as {@code --url}: how each has behaved, and one attempt at one of them. */
@@ -62,6 +63,10 @@ final class Endpoints {
   private static final Call PROBE =
       new Call(Call.Kind.READ, "GET", "/health/ready", Map.of(), null);
 
+  /** Virtual threads would leave a poller in native code, for which the JVM's exit waits 0.3 s. */
+  private static final Executor SENDERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("send").daemon().factory());
+
   private final HttpClient http;
   private final List<String> urls;
   private final String token;
@@ -81,7 +86,7 @@ final class Endpoints {
       String token,
       Duration timeout,
       boolean useWholeTimeout) {
-    this.http = HttpCaller.create(trust, timeout.dividedBy(ADDRESSES_TRIED_IN_TIME));
+    this.http = OutboundHttp.create(trust, timeout.dividedBy(ADDRESSES_TRIED_IN_TIME));
     this.urls = urls.stream().distinct().toList();
     this.token = token;
     this.timeout = timeout;
@@ -147,29 +152,28 @@ final class Endpoints {
   /** Cancelling the result closes the attempt's connection. */
   CompletableFuture<AttemptResult> attempt(String url, Call call) {
     var result = new CompletableFuture<AttemptResult>();
-    ClassicHttpRequest request = requestOf(url, call);
-    Thread sender =
-        Thread.startVirtualThread(
-            () -> {
-              try {
-                result.complete(http.execute(request, response -> read(url, call, response)));
-              } catch (IOException | RuntimeException e) {
-                result.complete(failed(url, e));
-              } catch (Error e) {
-                result.completeExceptionally(e);
-              }
-            });
+    HttpUriRequestBase request = requestOf(url, call);
+    SENDERS.execute(
+        () -> {
+          try {
+            result.complete(http.execute(request, response -> read(url, call, response)));
+          } catch (IOException | RuntimeException e) {
+            result.complete(failed(url, e));
+          } catch (Error e) {
+            result.completeExceptionally(e);
+          }
+        });
     var _ =
         result.exceptionally(
             _ -> {
-              sender.interrupt();
+              request.cancel();
               return null;
             });
     return result;
   }
 
-  private ClassicHttpRequest requestOf(String url, Call call) {
-    var request = new BasicClassicHttpRequest(call.method(), URI.create(url + call.path()));
+  private HttpUriRequestBase requestOf(String url, Call call) {
+    var request = new HttpUriRequestBase(call.method(), URI.create(url + call.path()));
     if (call.body() instanceof BinaryNode bytes) {
       request.setHeader("Content-Type", BINARY);
       request.setEntity(new ByteArrayEntity(bytes.binaryValue(), null));

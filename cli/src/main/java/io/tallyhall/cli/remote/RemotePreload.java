@@ -1,6 +1,6 @@
 package io.tallyhall.cli.remote;
 
-import io.tallyhall.server.net.HttpCaller;
+import io.tallyhall.server.net.OutboundHttp;
 import io.tallyhall.server.runtime.Meanwhile;
 import java.time.Duration;
 
@@ -13,12 +13,6 @@ public final class RemotePreload {
 
   public static void begin() {
     var _ = Meanwhile.begin("load-json", () -> Api.JSON.readTree("{\"a\": [1]}").toString());
-    var _ =
-        Meanwhile.begin(
-            "load-http",
-            () -> {
-              var _ = Thread.startVirtualThread(() -> {});
-              return HttpCaller.create(null, Duration.ZERO);
-            });
+    var _ = Meanwhile.begin("load-http", () -> OutboundHttp.create(null, Duration.ZERO));
   }
 }

@@ -51,6 +51,16 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
     /** How many bytes have arrived and are kept for TLS, whenever that changes. */
     default void undecrypted(int bytes) {}
 
+    /** While this is false, TLS records wait for {@link #takeHeldRecords}. */
+    default boolean takesRecord() {
+      return true;
+    }
+
+    /** The other side has ended TLS. True if the listener will close the socket by itself. */
+    default boolean outlivesTls() {
+      return false;
+    }
+
     /** The channel's backlog has passed one of its water marks. */
     default void writabilityChanged() {}
 
@@ -91,6 +101,7 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
   private long readBytes;
   private boolean open = true;
   private boolean behind;
+  private boolean tlsEnded;
   private volatile boolean endedBeforeDecrypted;
 
   /**
@@ -148,6 +159,40 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
       }
       sendOutput();
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      end(e);
+    }
+  }
+
+  /** What has arrived and is no text yet. */
+  public int undecryptedBytes() {
+    return undecrypted.length;
+  }
+
+  /** Whether some of that waits for the listener or a handshake, and not just for more bytes. */
+  public boolean holdsRecords() {
+    return undecrypted.length > 0 && !opensRecord();
+  }
+
+  /** Never from inside a read, since the thread's sockets share their buffers. */
+  public void takeHeldRecords() {
+    try {
+      if (open && tls != null) {
+        take(readOffset);
+      }
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      end(e);
+    }
+  }
+
+  /** Tells the other side that nothing follows what was written, and drops all that it sends. */
+  public void endTls() {
+    try {
+      if (open && tls != null) {
+        tlsEnded = true;
+        tls.sendLastAlert();
+        sendOutput();
+      }
+    } catch (IOException | OutOfMemoryError e) {
       end(e);
     }
   }
@@ -230,6 +275,17 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
       end(e);
     }
     return true;
+  }
+
+  boolean opensRecord() {
+    return open && !tlsEnded && !requireNonNull(tls).awaitsTasks() && listener.takesRecord();
+  }
+
+  void otherSideEndedTls() {
+    tlsEnded = true;
+    if (!listener.outlivesTls()) {
+      close();
+    }
   }
 
   void deliver(ByteBuffer text) {
@@ -325,7 +381,7 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
       undecrypted = NOTHING;
     }
     tls.decrypt(input);
-    if (open && input.hasRemaining()) {
+    if (open && !tlsEnded && input.hasRemaining()) {
       undecrypted = new byte[input.remaining()];
       input.get(undecrypted);
     }

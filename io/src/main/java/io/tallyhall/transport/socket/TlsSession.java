@@ -35,7 +35,7 @@ final class TlsSession {
 
   /** Leaves in {@code records} what cannot be used yet. */
   void decrypt(ByteBuffer records) throws IOException {
-    while (records.hasRemaining() && !awaitsTasks && socket.isOpen()) {
+    while (records.hasRemaining() && socket.opensRecord()) {
       if (!unwrap(records)) {
         return;
       }
@@ -97,7 +97,7 @@ final class TlsSession {
       socket.deliver(buffers.decrypted.flip());
     }
     if (result.getStatus() == CLOSED) {
-      socket.close();
+      socket.otherSideEndedTls();
     }
     return switch (result.getStatus()) {
       case OK -> true;

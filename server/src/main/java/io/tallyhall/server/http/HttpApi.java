@@ -2,12 +2,13 @@ package io.tallyhall.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Tokens;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP port: its endpoints, and what all its connections share. */
 public final class HttpApi {
@@ -17,10 +18,17 @@ public final class HttpApi {
   final RunningNode node;
   final Tokens tokens;
   final Metrics metrics;
+  final CallerBalance balance;
   public final Gateways gateways;
 
   public HttpApi(
-      RunningNode node, Tokens tokens, Metrics metrics, WebhookSender webhooks, Gateways gateways) {
+      RunningNode node,
+      Tokens tokens,
+      Metrics metrics,
+      WebhookSender webhooks,
+      Gateways gateways,
+      CallerBalance balance) {
+    this.balance = balance;
     this.node = node;
     this.tokens = tokens;
     this.metrics = metrics;
@@ -44,15 +52,14 @@ public final class HttpApi {
 
   /** A connection that is not {@code admitted} has its first request refused, and is closed. */
   public void serve(
-      Channel channel, CallerMemory.Share memory, Forwarder forwarder, boolean admitted) {
-    HttpConnection connection = new HttpConnection(this, channel, memory, forwarder, admitted);
+      Channel channel,
+      @Nullable SslContext tls,
+      CallerMemory.Share memory,
+      Forwarder forwarder,
+      RequestRounds rounds,
+      boolean admitted) {
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-    channel
-        .pipeline()
-        .addLast(
-            connection.headWatcher(),
-            new RequestDecoder(memory),
-            new HttpResponseEncoder(),
-            connection);
+    var connection = new HttpConnection(this, channel, tls, memory, forwarder, rounds, admitted);
+    channel.pipeline().addLast(new RequestDecoder(memory), connection);
   }
 }

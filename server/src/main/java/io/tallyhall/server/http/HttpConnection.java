@@ -1,14 +1,11 @@
 package io.tallyhall.server.http;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -18,6 +15,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslContext;
 import io.tallyhall.api.Status;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.IoThread;
@@ -35,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * the answers. None runs after an answer that closes the connection.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
+    implements HttpSocket.Connection {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
 
   /** Reading pauses at either bound. What the last read held is still queued. */
@@ -54,8 +53,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final HttpApi api;
   private final Channel channel;
+  private final HttpSocket socket;
   private final CallerMemory.Share memory;
   private final Forwarder forwarder;
+  private final RequestRounds rounds;
   private final boolean admitted;
   private final Queue<HttpExchange> unanswered = new ArrayDeque<>();
   private @Nullable HttpExchange arriving;
@@ -72,29 +73,32 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   HttpConnection(
       HttpApi api,
       Channel channel,
+      @Nullable SslContext tls,
       CallerMemory.Share memory,
       Forwarder forwarder,
+      RequestRounds rounds,
       boolean admitted) {
     this.api = api;
     this.channel = channel;
     this.memory = memory;
     this.forwarder = forwarder;
+    this.rounds = rounds;
     this.admitted = admitted;
+    socket = new HttpSocket(channel, tls, memory, this);
     Sockets.whileOpen(channel, CHECK_SECONDS, this::checkProgress);
   }
 
-  /** Goes before the decoder, which tells nobody of a request until its headers are complete. */
-  ChannelHandler headWatcher() {
-    return new ChannelInboundHandlerAdapter() {
-      @Override
-      public void channelRead(ChannelHandlerContext context, Object bytes) {
-        if (takesRequests && arriving == null && !headBegun) {
-          headBegun = true;
-          waitedSeconds = 0;
-        }
-        context.fireChannelRead(bytes);
-      }
-    };
+  @Override
+  public void textArrived() {
+    if (takesRequests && arriving == null && !headBegun) {
+      headBegun = true;
+      waitedSeconds = 0;
+    }
+  }
+
+  @Override
+  public boolean owesAnswer() {
+    return !unanswered.isEmpty() && !unanswered.element().equals(arriving);
   }
 
   @Override
@@ -123,28 +127,26 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    // Not at once, since this can be called from inside a write.
-    context.executor().execute(this::advance);
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      socket.inputShutDown();
+    }
   }
 
   /** A caller that has closed its sending side still gets the answers to what it sent. */
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
-      boolean hasNothingToSend =
-          (unanswered.isEmpty() && !hasAnswered) || ((DuplexChannel) channel).isOutputShutdown();
-      if (hasNothingToSend) {
-        channel.close();
-      } else {
-        endRequests(Responses.refusal(Status.INVALID, "the body ended early"));
-      }
+  public void inputEnded() {
+    if ((unanswered.isEmpty() && !hasAnswered) || ((DuplexChannel) channel).isOutputShutdown()) {
+      channel.close();
+    } else {
+      endRequests(Responses.refusal(Status.INVALID, "the body ended early"));
     }
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  public void outputEnded() {
     dropRequests();
+    advance();
   }
 
   @Override
@@ -158,7 +160,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     waitedSeconds = 0;
-    HttpExchange exchange = new HttpExchange(api, head, channel, memory, forwarder, this::advance);
+    HttpExchange exchange =
+        new HttpExchange(
+            api, head, channel, socket.responses, memory, forwarder, rounds, this::advance);
     arriving = exchange;
     unanswered.add(exchange);
     takesRequests = HttpUtil.isKeepAlive(head);
@@ -188,7 +192,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Runs and answers requests for as long as the oldest one can go on. */
-  private void advance() {
+  @Override
+  public void advance() {
     if (advancing) {
       return;
     }
@@ -202,9 +207,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (!takesRequests && unanswered.isEmpty() && !closing) {
       closing = true;
-      Sockets.closeAfterWrites(channel);
+      socket.closeAfterWrites();
+    } else if (!owesAnswer()) {
+      socket.resume();
     }
-    channel.flush();
     readIfThereIsRoom();
   }
 
@@ -216,7 +222,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
     } else if (oldest.awaitsContinue()) {
       oldest.continued();
-      channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
     return oldest.isAnswered();
   }
@@ -233,11 +239,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (exchange.showsHowCallersFare(response)) {
       api.metrics.countHttpResponse(response.status().code());
     }
-    channel.write(
-        exchange.sentAPart() ? new DefaultLastHttpContent(response.content()) : response,
-        channel.voidPromise());
+    send(response);
     hasAnswered = true;
     waitedSeconds = 0;
+  }
+
+  private void send(FullHttpResponse lastPart) {
+    socket.responses.write(lastPart, true);
   }
 
   /**
@@ -270,14 +278,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void readIfThereIsRoom() {
-    channel.config().setAutoRead(closing || (channel.isWritable() && !isPipelineFull()));
+    // A handshake pauses reading by itself.
+    if (socket.isSecured()) {
+      channel.config().setAutoRead(closing || (channel.isWritable() && !isPipelineFull()));
+    }
   }
 
   private boolean isPipelineFull() {
+    long bytes = socket.heldBytes();
     if (unanswered.size() <= 1) {
-      return false;
+      return bytes >= MAX_PIPELINED_BYTES;
     }
-    long bytes = 0;
     for (HttpExchange exchange : unanswered) {
       bytes += exchange.heldBytes();
     }
@@ -296,7 +307,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               "headers and body must each arrive within " + MAX_SENDING_SECONDS + " s");
       if (arriving == null) {
         HttpUtil.setKeepAlive(refusal, false);
-        channel.write(refusal.retain());
+        send(refusal.retain());
       }
       endRequests(refusal);
     } else if (waitedSeconds > patienceSeconds()) {
@@ -307,6 +318,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private int patienceSeconds() {
     if (!admitted) {
       return 0;
+    } else if (!socket.isSecured()) {
+      return MAX_SENDING_SECONDS;
     }
     return unanswered.isEmpty() || !channel.isWritable() ? MAX_IDLE_SECONDS : MAX_RUNNING_SECONDS;
   }

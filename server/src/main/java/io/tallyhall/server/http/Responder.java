@@ -11,6 +11,9 @@ interface Responder {
   /** Sends this much of the body now. The first part also gives the code and the headers. */
   void respondInPart(FullHttpResponse part);
 
+  /** See {@link RequestRounds#gapNanos}. */
+  long roundNanos();
+
   /** Runs the task later, unless the request has ended by then. */
   Future<?> after(long delayNanos, Runnable task);
 }

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamedBatch implements Consumer<CallResult> {
   private static final long LINGER_NANOS = 6_000_000;
+
+  /** A thread that is short of room cannot afford several writes for each batch. */
+  private static final int LINGER_ROUNDS = 2;
+
   private static final AsciiString TYPE = AsciiString.cached("application/x-ndjson");
   private static final Pattern ACCEPTS =
       Pattern.compile(
@@ -49,7 +53,8 @@ final class StreamedBatch implements Consumer<CallResult> {
     if (--missing == 0) {
       finish();
     } else if (flush == null) {
-      flush = call.responder().after(LINGER_NANOS, this::flush);
+      long lingerNanos = Math.max(LINGER_NANOS, LINGER_ROUNDS * call.responder().roundNanos());
+      flush = call.responder().after(lingerNanos, this::flush);
     }
   }
 

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.tallyhall.api.Alert;
 import io.tallyhall.platform.AlertReceiver;
 import io.tallyhall.server.metrics.Metrics;
-import io.tallyhall.server.net.HttpCaller;
+import io.tallyhall.server.net.OutboundHttp;
 import io.tallyhall.server.security.Webhook;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -50,7 +50,7 @@ public final class WebhookSender {
 
   /** Made at the first post, since many clusters have no webhook. */
   private static final class Shared {
-    static final HttpClient HTTP = HttpCaller.create(null, Duration.ofSeconds(2));
+    static final HttpClient HTTP = OutboundHttp.create(null, Duration.ofSeconds(2));
   }
 
   private final LongAdder taken = new LongAdder();

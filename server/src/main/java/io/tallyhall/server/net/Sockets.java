@@ -81,6 +81,12 @@ public final class Sockets {
     return all;
   }
 
+  /** Of threads that keep to a beat; see {@link Occupancy}. */
+  public long meanOccupiedNanos() {
+    List<EventLoop> all = loops();
+    return all.stream().mapToLong(loop -> ((IoThread) loop).occupiedNanos()).sum() / all.size();
+  }
+
   /** {@code accept} runs on the new connection's own thread. */
   public void listen(
       InetSocketAddress address, @Nullable ConnectionLimit limit, Consumer<Channel> accept)
@@ -180,18 +186,7 @@ public final class Sockets {
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   public static void closeAfterWrites(Channel channel) {
-    channel
-        .writeAndFlush(Unpooled.EMPTY_BUFFER)
-        .addListener(
-            _ -> {
-              SslHandler tls = channel.pipeline().get(SslHandler.class);
-              if (tls == null) {
-                linger((DuplexChannel) channel);
-              } else {
-                // Only now, since this fails the writes that TLS still holds.
-                tls.closeOutbound().addListener(_ -> linger((DuplexChannel) channel));
-              }
-            });
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> linger((DuplexChannel) channel));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

@@ -3,8 +3,6 @@ package io.tallyhall.server.security;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.IdentityCipherSuiteFilter;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -12,27 +10,20 @@ import io.tallyhall.files.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 
 /**
  * A node's copy of its cluster's credentials, as {@link CertificateAuthority} wrote them.
  *
- * @param forHttp always the JDK's, since BoringSSL cannot answer a caller that has half closed
- * @param forBinary serves the binary protocol
+ * @param forCallers serves HTTP and the binary protocol
  * @param forGrpc offers HTTP/2
  * @param forPeers serves the peer port, to holders of a node certificate only
  * @param toNodes dials other nodes
  */
 public record Credentials(
-    SslContext forHttp,
-    SslContext forBinary,
+    SslContext forCallers,
     SslContext forGrpc,
     SslContext forPeers,
     SslContext toNodes,
@@ -88,7 +79,6 @@ public record Credentials(
     var forCallers =
         SslContextBuilder.forServer(key, chain).keyStoreType(KEY_STORE).protocols(FOR_CALLERS);
     return new Credentials(
-        jdkServer(key, chain),
         forCallers.sslProvider(provider).build(),
         forCallers.applicationProtocolConfig(HTTP_2).build(),
         SslContextBuilder.forServer(key, chain)
@@ -110,32 +100,6 @@ public record Credentials(
         TextFile.readToken(folder.resolve(ADMIN_TOKEN_HASH)),
         TextFile.readToken(folder.resolve(FORWARDING_TOKEN)),
         Validity.of(folder.resolve(CERTIFICATE), folder.resolve(AUTHORITY)));
-  }
-
-  /** Netty's builder would load all of Bouncy Castle for this, which takes 0.2 s of each start. */
-  private static SslContext jdkServer(PrivateKey key, List<X509Certificate> chain)
-      throws IOException {
-    try {
-      char[] noPassword = {};
-      KeyStore store = KeyStore.getInstance(KEY_STORE);
-      store.load(null, null);
-      store.setKeyEntry("node", key, noPassword, chain.toArray(X509Certificate[]::new));
-      var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-      keys.init(store, noPassword);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(keys.getKeyManagers(), new TrustManager[0], null);
-      return new JdkSslContext(
-          context,
-          /* isClient= */ false,
-          /* ciphers= */ null,
-          IdentityCipherSuiteFilter.INSTANCE,
-          ApplicationProtocolConfig.DISABLED,
-          ClientAuth.NONE,
-          FOR_CALLERS.toArray(String[]::new),
-          /* startTls= */ false);
-    } catch (GeneralSecurityException e) {
-      throw new IOException("the node's key cannot be used for TLS: " + e.getMessage(), e);
-    }
   }
 
   @Override

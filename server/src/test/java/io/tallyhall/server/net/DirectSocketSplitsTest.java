@@ -51,8 +51,8 @@ class DirectSocketSplitsTest {
   private enum Role {
     ACCEPTS_PEER(Credentials::forPeers, Credentials::toNodes, "TLSv1.3"),
     DIALS_PEER(Credentials::toNodes, Credentials::forPeers, "TLSv1.3"),
-    ACCEPTS_CALLER(Credentials::forBinary, Credentials::toNodes, "TLSv1.3"),
-    ACCEPTS_OLD_CALLER(Credentials::forBinary, Credentials::toNodes, "TLSv1.2");
+    ACCEPTS_CALLER(Credentials::forCallers, Credentials::toNodes, "TLSv1.3"),
+    ACCEPTS_OLD_CALLER(Credentials::forCallers, Credentials::toNodes, "TLSv1.2");
 
     @SuppressWarnings("ImmutableEnumChecker")
     final Function<Credentials, SslContext> own;

@@ -110,7 +110,7 @@ class DirectSocketTest {
   @ParameterizedTest
   @ValueSource(strings = {"jdk", "best"})
   void plainTextToATlsPortIsClosed(String provider) throws Exception {
-    echo(credentials("a", provider).forBinary());
+    echo(credentials("a", provider).forCallers());
     try (Socket plain = new Socket(address.getAddress(), address.getPort())) {
       plain.getOutputStream().write(new byte[] {0, 0, 0, 6, 'T', 'A', 'L', 'Y', 2, 0});
 

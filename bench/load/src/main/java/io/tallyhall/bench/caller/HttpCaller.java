@@ -28,8 +28,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls one node over HTTP/1.1, and goes on to the next if that one fails. A connection carries one
- * call at a time. What finds no free connection waits here, until its timeout has passed.
+ * Calls one node at a time over HTTP/1.1. A connection carries one call at a time. What finds no
+ * free connection waits here, until its timeout has passed.
  */
 public final class HttpCaller implements Caller {
   private static final int MAX_CONNECTIONS = 256;
@@ -50,7 +50,7 @@ public final class HttpCaller implements Caller {
 
   private final EventLoop loop;
   private final LinkSettings settings;
-  private final List<String> nodes;
+  private final NodeChoice nodes;
 
   private final HttpJson json = new HttpJson();
   private final Set<Connection> connections = new LinkedHashSet<>();
@@ -58,23 +58,23 @@ public final class HttpCaller implements Caller {
   private final Deque<List<Attempt>> waiting = new ArrayDeque<>();
   private final Runnable dispatch = this::dispatch;
   private final Future<?> sweeper;
-  private int node;
+  private long silenceNanos = SILENCE_NANOS;
   private int opening;
   private boolean dispatchScheduled;
   private boolean closed;
   private boolean usesGate;
 
-  /**
-   * @param nodes {@code host:port} of HTTP ports
-   * @param number which of the callers this is, to spread them over the nodes
-   */
-  public HttpCaller(EventLoop loop, LinkSettings settings, List<String> nodes, int number) {
+  public HttpCaller(EventLoop loop, LinkSettings settings, NodeChoice nodes) {
     this.loop = loop;
     this.settings = settings;
     this.nodes = nodes;
-
-    node = number % nodes.size();
     sweeper = loop.scheduleWithFixedDelay(dispatch, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** From now on it hangs up as soon as the Python and TypeScript clients do. */
+  public HttpCaller asPatientAsTheClients() {
+    silenceNanos = TimeUnit.MILLISECONDS.toNanos(2_250);
+    return this;
   }
 
   /** From now on it charges as nginx does. */
@@ -121,11 +121,16 @@ public final class HttpCaller implements Caller {
       waiting.removeFirst().forEach(attempt -> attempt.listener().answered(Link.NEVER_SENT));
     }
     while (!waiting.isEmpty() && !idle.isEmpty()) {
-      idle.removeLast().send(waiting.removeFirst());
+      Connection next = idle.getLast();
+      if (next.address.equals(nodes.current())) {
+        idle.removeLast().send(waiting.removeFirst());
+      } else {
+        next.end();
+      }
     }
     while (waiting.size() > opening && connections.size() < MAX_CONNECTIONS) {
       opening++;
-      connections.add(new Connection(nodes.get(node)));
+      connections.add(new Connection(nodes.current()));
     }
   }
 
@@ -137,6 +142,7 @@ public final class HttpCaller implements Caller {
     private @Nullable AttemptListener[] listeners = new AttemptListener[0];
 
     private @Nullable Future<?> silence;
+    private long askedNanos = System.nanoTime();
     private boolean opened;
     private boolean streamed;
     private boolean keepAlive;
@@ -156,7 +162,8 @@ public final class HttpCaller implements Caller {
       if (!settings.token().isEmpty()) {
         request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + settings.token());
       }
-      silence = loop.schedule(this::end, SILENCE_NANOS, TimeUnit.NANOSECONDS);
+      askedNanos = System.nanoTime();
+      silence = loop.schedule(this::end, silenceNanos, TimeUnit.NANOSECONDS);
       write(request);
     }
 
@@ -174,6 +181,9 @@ public final class HttpCaller implements Caller {
       if (message instanceof HttpResponse head) {
         keepAlive = HttpUtil.isKeepAlive(head);
         streamed = head.headers().containsValue(HttpHeaderNames.CONTENT_TYPE, HttpJson.LINES, true);
+        if (head.headers().contains("tallyhall-elsewhere")) {
+          nodes.askedToLeave(address);
+        }
       }
       if (message instanceof HttpContent content && !hasEnded()) {
         unread.writeBytes(content.content());
@@ -190,8 +200,8 @@ public final class HttpCaller implements Caller {
     void ended() {
       opening -= opened ? 0 : 1;
       connections.remove(this);
-      if (!idle.remove(this) && address.equals(nodes.get(node))) {
-        node = (node + 1) % nodes.size();
+      if (!idle.remove(this)) {
+        nodes.fellSilent(address, askedNanos);
       }
       answerRest(LOST);
     }
@@ -229,6 +239,9 @@ public final class HttpCaller implements Caller {
       AttemptListener listener = listeners[index];
       listeners[index] = null;
       if (listener != null) {
+        if (!hasEnded()) {
+          nodes.answered(address, answer);
+        }
         listener.answered(answer);
       }
     }

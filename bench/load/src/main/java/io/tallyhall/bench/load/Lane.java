@@ -4,9 +4,11 @@ import io.netty.channel.EventLoop;
 import io.tallyhall.audit.HistoryRecorder;
 import io.tallyhall.bench.caller.BatchingCaller;
 import io.tallyhall.bench.caller.Caller;
+import io.tallyhall.bench.caller.ClientsNodeChoice;
 import io.tallyhall.bench.caller.GrpcCaller;
 import io.tallyhall.bench.caller.HttpCaller;
 import io.tallyhall.bench.caller.JavaCaller;
+import io.tallyhall.bench.caller.NodeChoice;
 import io.tallyhall.bench.caller.UnpacedCaller;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.RunPlan;
@@ -183,7 +185,11 @@ public final class Lane {
           case JAVA -> new JavaCaller(newClient(), settings.libraryResends());
           case UNPACED -> new UnpacedCaller(loop, settings.client());
           case HTTP -> newHttpCaller();
-          case HTTP_BATCH -> new BatchingCaller(loop, newHttpCaller());
+          case HTTP_BATCH ->
+              new BatchingCaller(
+                  loop,
+                  newHttpCaller(new ClientsNodeChoice(settings.httpNodes(), jitter))
+                      .asPatientAsTheClients());
           case GATE -> newHttpCaller().throughTheGate();
           case GRPC ->
               new GrpcCaller(
@@ -198,7 +204,11 @@ public final class Lane {
   }
 
   private HttpCaller newHttpCaller() {
-    return new HttpCaller(loop, settings.client(), settings.httpNodes(), nextCallerNumber());
+    return newHttpCaller(NodeChoice.inTurn(settings.httpNodes(), nextCallerNumber()));
+  }
+
+  private HttpCaller newHttpCaller(NodeChoice nodes) {
+    return new HttpCaller(loop, settings.client(), nodes);
   }
 
   private int nextCallerNumber() {

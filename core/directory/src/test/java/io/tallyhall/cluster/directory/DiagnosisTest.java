@@ -364,7 +364,7 @@ class DiagnosisTest {
   }
 
   private void leading(long node, int ranges, Arrears arrears) {
-    var load = new Load(0, 0, 0, 0, ranges, ranges, true, 1, false, null, 0, 0, false, false, 0);
+    var load = new Load(0, 0, 0, 0, ranges, ranges, true, 1, false, null, 0, 0, false, false, 0, 0);
     reports.up(
         node,
         new Report(

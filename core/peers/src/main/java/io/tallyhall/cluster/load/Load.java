@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param spare a lane that its node does not need now. Balancing gives it nothing.
  * @param lostShare of the last seconds, in which it was kept from running. It is under 0.05 on a
  *     steady machine. After the node has given up ranges for that, it stays high for a while.
+ * @param ioShare how much of their time its I/O threads have lately run or waited for a core. It is
+ *     0 unless the node has HTTP callers.
  */
 public record Load(
     double led,
@@ -35,12 +37,13 @@ public record Load(
     long recordCapacity,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean standsIn,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean spare,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) double lostShare) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) double lostShare,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) double ioShare) {
   /** What a range weighs before any request, so that an idle cluster balances by count. */
   public static final double IDLE_WEIGHT = 5;
 
   public static final Load NONE =
-      new Load(0, 0, 0, 0, 0, 0, false, 1, false, null, 0, 0, false, false, 0);
+      new Load(0, 0, 0, 0, 0, 0, false, 1, false, null, 0, 0, false, false, 0, 0);
 
   /** Less than any difference for which a leader steps aside, so that no range goes back. */
   private static final double STEADIER_BY = 0.1;
@@ -106,6 +109,7 @@ public record Load(
         recordCapacity,
         standsIn,
         spare,
-        lostShare);
+        lostShare,
+        ioShare);
   }
 }

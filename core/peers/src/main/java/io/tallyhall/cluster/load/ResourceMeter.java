@@ -31,6 +31,7 @@ public final class ResourceMeter {
   private int turns;
   private double turnNanos;
   private CoreTimes coreTimes = CoreTimes.NONE;
+  private HttpLoad httpLoad = HttpLoad.NONE;
   private long inputs;
   private double ioThreads = 1;
   private long sends;
@@ -66,6 +67,15 @@ public final class ResourceMeter {
   /** Before the first turn. */
   public void watch(CoreTimes times) {
     coreTimes = times;
+  }
+
+  /** Before the first turn. */
+  public void watch(HttpLoad load) {
+    httpLoad = load;
+  }
+
+  HttpLoad httpLoad() {
+    return httpLoad;
   }
 
   public CoreTimes coreTimes() {

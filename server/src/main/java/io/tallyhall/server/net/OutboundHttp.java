@@ -18,12 +18,12 @@ import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
 /** Makes HTTP clients that try every address of a name, which the JDK's two do not. */
-public final class HttpCaller {
-  private HttpCaller() {}
+public final class OutboundHttp {
+  private OutboundHttp() {}
 
   /**
    * It sends each request once, and follows no redirect. Its caller bounds the calls under way, and
-   * ends one by interrupting its virtual thread.
+   * ends one by cancelling its request, or by interrupting its virtual thread.
    *
    * @param trust null for the JDK's authorities
    * @param perAddress how long a connection is awaited before the next address is tried
