@@ -5,14 +5,16 @@ import logging
 import socket
 import threading
 from collections.abc import Iterator
+from concurrent.futures import Future
 from contextlib import ExitStack
 
 import httpx
 import pytest
 from script import ALLOWED, COMMITTED, LOST, ONE, UNKNOWN, Script
-from tallyhall import AsyncClient, Client
+from tallyhall import Answer, AsyncClient, Client
 from tallyhall._batching import batch, entry
 from tallyhall._batching.batcher import Batcher
+from tallyhall._call import Call
 from tallyhall._nodes import Nodes
 
 URLS = ["http://a", "http://b", "http://c"]
@@ -31,6 +33,51 @@ def test_refusals_do_not_lead_back_to_a_silent_node(monkeypatch: pytest.MonkeyPa
         assert nodes.current == working
         nodes.answered(working, "busy")
         assert nodes.current not in (working, dead)
+
+
+def test_a_node_is_left_for_refusals_only_once_they_match_its_decisions(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("time.monotonic", lambda: 100.0)
+    nodes = Nodes(URLS)
+    for _ in range(1_000):
+        nodes.answered(nodes.own, "allowed")
+    for _ in range(99):
+        nodes.answered(nodes.own, "busy")
+    assert nodes.current == nodes.own
+    nodes.answered(nodes.own, "unknown")
+    assert nodes.current != nodes.own
+
+
+def test_a_request_outlives_a_short_timeout_until_its_node_falls_silent(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    batcher = Batcher(nodes := Nodes(URLS))
+
+    def charge_at(now: float) -> tuple[Future[Answer], batch.Batch | None]:
+        monkeypatch.setattr("time.monotonic", lambda: now)
+        batcher.take()
+        call = Call("charge", "POST", (), {"workspace": "w", "key": "k"})
+        attempt = entry.Attempt(call, "{}", {}, now + 0.09, now + 0.1, False)
+        attempt.waiter = answer = Future[Answer]()
+        batcher.add(attempt)
+        return answer, batcher.take()
+
+    monkeypatch.setattr("time.monotonic", lambda: 100.0)
+    nodes.answered(nodes.own, "allowed")
+    first, kept = charge_at(100)
+    assert kept
+    assert kept.timeout > 2
+    assert batcher.wake_at() <= 100.1
+
+    _, joined = charge_at(100.2)
+    assert first.result(0).status == "unknown"
+    assert joined is None
+
+    _, moved = charge_at(100.6)
+    assert moved
+    assert moved.node != nodes.own
+    assert moved.timeout < 0.11
 
 
 def test_a_node_that_decides_nothing_is_left_even_for_a_silent_one() -> None:

@@ -5,6 +5,10 @@ const URL_PARTS = /^(https?:\/\/)(?:([^/?#]*)@)?([^@]+)$/;
 const SILENT_MS = 30_000;
 /** A node that has decided a call this lately is working, whatever else it refuses. */
 const WORKING_MS = 1_000;
+/** One that has decided a call this lately is not silent, however short a caller's timeout. */
+const LEAST_SILENCE_MS = 500;
+/** How many refusals in a row a node's earlier decisions can make up for. */
+const MOST_CREDIT = 100;
 /** Requests that were sent before a node fell silent may still wait there for this long. */
 const LINGERING_MS = 3_000;
 const NEVER = Number.NEGATIVE_INFINITY;
@@ -23,6 +27,8 @@ export class Nodes {
   readonly #silentAt = new Map<string, number>();
   readonly #askedAt = new Map<string, number>();
   readonly #decidedAt = new Map<string, number>();
+  /** Moving opens connections, so one slow leader's refusals must not move every client. */
+  readonly #credit = new Map<string, number>();
   #probeAt = 0;
 
   constructor(urls: string | readonly string[]) {
@@ -56,24 +62,34 @@ export class Nodes {
   }
 
   answered(url: string, answer: AnyAnswer): void {
-    const now = performance.now();
+    const credit = this.#credit.get(url) ?? 0;
     this.#silentAt.delete(url);
     if (answer.ticket !== undefined || !isUndecided(answer)) {
-      this.#decidedAt.set(url, now);
-    } else if (now - (this.#decidedAt.get(url) ?? NEVER) > WORKING_MS) {
+      this.#decidedAt.set(url, performance.now());
+      this.#credit.set(url, Math.min(credit + 1, MOST_CREDIT));
+    } else if (!this.isWorking(url)) {
       this.#leave(url, true);
     } else if (answer.status !== "moving") {
-      this.#leave(url, false);
+      this.#credit.set(url, Math.max(credit - 1, 0));
+      if (credit <= 1) {
+        this.#leave(url, false);
+      }
     }
   }
 
-  /** If it went on deciding other calls through that wait, only a workspace is slow. */
-  fellSilent(url: string, askedAt: number): void {
+  isWorking(url: string): boolean {
+    return msSince(this.#decidedAt.get(url)) <= WORKING_MS;
+  }
+
+  /** False if it went on deciding other calls through that wait: only a workspace is slow. */
+  fellSilent(url: string, askedAt: number): boolean {
     const now = performance.now();
-    if ((this.#decidedAt.get(url) ?? NEVER) <= (askedAt + now) / 2) {
-      this.#silentAt.set(url, now);
-      this.#leave(url, true);
+    if (msSince(this.#decidedAt.get(url), now) < Math.max((now - askedAt) / 2, LEAST_SILENCE_MS)) {
+      return false;
     }
+    this.#silentAt.set(url, now);
+    this.#leave(url, true);
+    return true;
   }
 
   /** The client does not come back by itself, since that node stays ready meanwhile. */

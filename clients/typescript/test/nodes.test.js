@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "tallyhall";
+import { Batcher } from "../dist/batching/batcher.js";
 import { Nodes } from "../dist/nodes.js";
 import { ALLOWED, LOST, ONE } from "./script.js";
 
@@ -20,6 +21,43 @@ test("refusals do not lead back to a silent node", (t) => {
     nodes.answered(working, { status: "busy" });
     assert.ok(![working, dead].includes(nodes.current));
   }
+});
+
+test("a node is left for refusals only once they match its decisions", (t) => {
+  t.mock.method(performance, "now", () => 100);
+  const nodes = new Nodes(URLS);
+  for (let call = 0; call < 1_099; call++) {
+    nodes.answered(nodes.own, { status: call < 1_000 ? "allowed" : "busy" });
+  }
+  assert.equal(nodes.current, nodes.own);
+  nodes.answered(nodes.own, { status: "unknown" });
+  assert.notEqual(nodes.current, nodes.own);
+});
+
+test("a request outlives a short timeout, until its node falls silent", async (t) => {
+  let now = 100_000;
+  t.mock.method(performance, "now", () => now);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const [nodes, sent, heard] = [new Nodes(URLS), [], []];
+  const exchange = (request) => new Promise(() => sent.push(request));
+  const batcher = new Batcher(nodes, { exchange, headers: {}, logins: new Map() });
+  const call = { op: "charge", method: "POST", body: { workspace: "w", key: "k" } };
+  const chargeAfter = async (ms) => {
+    now += ms;
+    t.mock.timers.tick(ms);
+    const times = { sendBy: now + 90, deadline: now + 100, timeouts: 0 };
+    batcher.add({ call, content: "{}", ...times, end: ({ status }) => heard.push(status) });
+    await new Promise(setImmediate);
+  };
+
+  nodes.answered(nodes.own, { status: "allowed" });
+  await chargeAfter(0);
+  await chargeAfter(200);
+  assert.deepEqual([heard, sent.map(({ timeoutMs }) => timeoutMs)], [["unknown"], [2_250]]);
+
+  await chargeAfter(400);
+  assert.equal(sent[1].timeoutMs, 100);
+  assert.ok(!sent[1].url.startsWith(nodes.own));
 });
 
 test("a client goes back to its own node only once that is ready", async (t) => {

@@ -15,6 +15,10 @@ _URL = re.compile(r"(https?://)(?:([^/?#]*)@)?([^@]+)")
 _SILENT_SECONDS = 30.0
 # A node that has decided a call this lately is working, whatever else it refuses.
 _WORKING_SECONDS = 1.0
+# One that has decided a call this lately is not silent, however short a caller's timeout.
+_LEAST_SILENCE_SECONDS = 0.5
+# How many refusals in a row a node's earlier decisions can make up for.
+_MOST_CREDIT = 100
 # Requests that were sent before a node fell silent may still wait there for this long.
 _LINGERING_SECONDS = 3.0
 
@@ -38,6 +42,8 @@ class Nodes:
         self.epoch = 0
         self.current = self.own = self.urls[0]
         self._probe_at = math.inf
+        # Moving opens connections, so one slow leader's refusals must not move every client.
+        self._credit = dict.fromkeys(self.urls, 0)
         self._silent_at = dict.fromkeys(self.urls, -math.inf)
         self._asked_at = dict.fromkeys(self.urls, -math.inf)
         self._decided_at = dict.fromkeys(self.urls, -math.inf)
@@ -55,17 +61,25 @@ class Nodes:
         self._silent_at[url] = -math.inf
         if status not in UNDECIDED:
             self._decided_at[url] = now
-        elif now - self._decided_at[url] > _WORKING_SECONDS:
+            self._credit[url] = min(self._credit[url] + 1, _MOST_CREDIT)
+        elif not self.is_working(url, now):
             self._leave(url, even_for_silent=True)
         elif status != "moving":
-            self._leave(url, even_for_silent=False)
+            self._credit[url] = max(self._credit[url] - 1, 0)
+            if not self._credit[url]:
+                self._leave(url, even_for_silent=False)
 
-    def fell_silent(self, url: str, asked_at: float) -> None:
-        """If it went on deciding other calls through that wait, only a workspace is slow."""
+    def is_working(self, url: str, now: float) -> bool:
+        return now - self._decided_at[url] <= _WORKING_SECONDS
+
+    def fell_silent(self, url: str, asked_at: float) -> bool:
+        """False if it went on deciding other calls through that wait: only a workspace is slow."""
         now = time.monotonic()
-        if self._decided_at[url] <= (asked_at + now) / 2:
-            self._silent_at[url] = now
-            self._leave(url, even_for_silent=True)
+        if now - self._decided_at[url] < max((now - asked_at) / 2, _LEAST_SILENCE_SECONDS):
+            return False
+        self._silent_at[url] = now
+        self._leave(url, even_for_silent=True)
+        return True
 
     def asked_to_leave(self, url: str) -> None:
         """The client does not come back by itself, since that node stays ready meanwhile."""

@@ -1,6 +1,6 @@
 import { numbersHeader } from "../call-numbers.js";
 import { type AnyAnswer, parse, REFUSALS_UNREAD, readBody, readFailure } from "../replies.js";
-import { pathOf } from "../request.js";
+import { joinKeyOf, pathOf } from "../request.js";
 import type { Entry } from "./entry.js";
 import type { Exchange, Outgoing } from "./exchange.js";
 
@@ -31,10 +31,14 @@ export class Batch {
   hasFailed = false;
   /** The node has asked that later requests go to another. */
   isAskedToLeave = false;
+  /** Hanging up would cost a busy node a new connection, and a resend could join nothing. */
+  readonly #isKeptOpen: boolean;
   readonly #entries: Entry[];
   readonly #listener: Listener;
 
-  constructor(entries: Entry[], node: string, listener: Listener) {
+  constructor(entries: Entry[], node: string, nodeIsWorking: boolean, listener: Listener) {
+    this.#isKeptOpen =
+      nodeIsWorking && entries.some(({ first }) => joinKeyOf(first.call) !== undefined);
     this.unanswered = [...entries];
     this.#entries = entries;
     this.node = node;
@@ -42,8 +46,20 @@ export class Batch {
   }
 
   /** Its own timeout may be too late for some of its attempts. */
-  get isShared(): boolean {
-    return this.#entries.length > 1 || this.#entries.some(({ attempts }) => attempts.length > 1);
+  get needsSweeps(): boolean {
+    const entries = this.#entries;
+    return (
+      this.#isKeptOpen || entries.length > 1 || entries.some(({ attempts }) => attempts.length > 1)
+    );
+  }
+
+  /** Ends the calls that nobody waits for, so that resends neither join them nor wait behind them. */
+  writeOffUnawaited(): void {
+    if (this.#isKeptOpen) {
+      this.hasFailed = true;
+      const lost = () => readFailure("the node is silent", this.node);
+      this.#answerRest(lost, ({ attempts }) => attempts.length === 0);
+    }
   }
 
   get mostTimeouts(): number {
@@ -106,7 +122,7 @@ export class Batch {
       headers["tallyhall-ticket"] = ticket ?? "none";
       headers.prefer = "ticket-ok";
     }
-    let deadline = 0;
+    let deadline = this.#isKeptOpen ? Number.POSITIVE_INFINITY : 0;
     for (const { attempts } of this.#entries) {
       for (const attempt of attempts) {
         deadline = Math.max(deadline, attempt.deadline);
@@ -146,9 +162,12 @@ export class Batch {
     }
   }
 
-  #answerRest(answerTo: (entry: Entry) => AnyAnswer | undefined): void {
+  #answerRest(
+    answerTo: (entry: Entry) => AnyAnswer | undefined,
+    isMeant: (entry: Entry) => boolean = () => true,
+  ): void {
     this.unanswered.forEach((entry, index) => {
-      if (entry) {
+      if (entry && isMeant(entry)) {
         this.unanswered[index] = undefined;
         this.#listener(entry, answerTo(entry));
       }

@@ -109,7 +109,7 @@ export class Batcher {
         void this.#send(window, entries);
       }
     }
-    const needsSweep = this.#unsent > 0 || [...this.#underWay].some((batch) => batch.isShared);
+    const needsSweep = this.#unsent > 0 || [...this.#underWay].some((batch) => batch.needsSweeps);
     const wakeAt = Math.min(
       this.#batched.dueAt,
       this.#patient.dueAt,
@@ -128,7 +128,7 @@ export class Batcher {
     for (const { workspace } of entries) {
       unanswered.set(workspace, (unanswered.get(workspace) ?? 0) + 1);
     }
-    const batch: Batch = new Batch(entries, node, (entry, answer) => {
+    const batch: Batch = new Batch(entries, node, this.#nodes.isWorking(node), (entry, answer) => {
       const left = (unanswered.get(entry.workspace) ?? 0) - 1;
       unanswered.set(entry.workspace, left);
       this.#answered(entry, answer, batch);
@@ -190,11 +190,11 @@ export class Batcher {
     let next = Math.min(...this.#windows.map((window) => window.expire(now)));
     for (const batch of this.#underWay) {
       for (const entry of batch.unanswered) {
-        const isAwaited = entry?.attempts.length;
         next = Math.min(next, entry?.expire(now) ?? next);
-        if (isAwaited && entry.attempts.length === 0) {
-          this.#nodes.fellSilent(batch.node, batch.sentAt);
-        }
+      }
+      const isOverdue = batch.unanswered.some((entry) => entry?.attempts.length === 0);
+      if (isOverdue && this.#nodes.fellSilent(batch.node, batch.sentAt)) {
+        batch.writeOffUnawaited();
       }
     }
     this.#sweepAt = next;

@@ -36,7 +36,13 @@ class Batch:
         self.unanswered_by_workspace = Counter(entry.workspace for entry in entries)
         self.deadline = max(attempt.deadline for entry in entries for attempt in entry.attempts)
         timeouts = max(attempt.timeouts for entry in entries for attempt in entry.attempts)
-        self.timeout = min(self.deadline - now, _MAX_SECONDS * growth_after(timeouts))
+        self.timeout = _MAX_SECONDS * growth_after(timeouts)
+        # Hanging up would cost a busy node a new connection, and a resend could join nothing.
+        is_kept_open = nodes.is_working(node, now) and any(each.call.join_key for each in entries)
+        self.outlives_attempts = is_kept_open and self.deadline < now + self.timeout
+        if self.outlives_attempts:
+            self.deadline = now + self.timeout
+        self.timeout = min(self.timeout, self.deadline - now)
         if len(entries) == 1:
             [entry] = entries
             self.method, self.path = entry.call.method, entry.call.path
@@ -50,6 +56,10 @@ class Batch:
         self._code = 0
         self.streams = False
         self.unread = bytearray()
+
+    def needs_sweeps(self) -> bool:
+        """Otherwise its own timeout ends its one attempt in time."""
+        return self.outlives_attempts or len(self.entries) > 1 or len(self.entries[0].attempts) > 1
 
     def begin(self, code: int, headers: Mapping[str, str]) -> None:
         """The headers' names are in lower case."""

@@ -71,11 +71,7 @@ class Batcher:
         (window if call.is_decision else self._single).add(entry)
 
     def wake_at(self) -> float:
-        # An attempt that travels alone is ended by its request's own timeout.
-        needs_sweep = self.unsent or any(
-            len(batch.entries) > 1 or len(batch.entries[0].attempts) > 1
-            for batch in self._under_way
-        )
+        needs_sweep = self.unsent or any(batch.needs_sweeps() for batch in self._under_way)
         sweep_at = max(self._sweep_at, self._no_sweep_before) if needs_sweep else math.inf
         copy_at = self._to_copy[0][0] if self._to_copy else math.inf
         return min(sweep_at, copy_at, *(window.due_at() for window in self._windows))
@@ -162,10 +158,14 @@ class Batcher:
             window.expire(now, expired)
             times += [each.send_by for entry in window.unsent_entries() for each in entry.attempts]
         for batch in self._under_way:
-            for entry in batch.unanswered.values():
-                is_awaited = bool(entry.attempts)
-                if is_awaited and not entry.expire(now):
-                    self._nodes.fell_silent(batch.node, batch.sent_at)
+            for index, entry in list(batch.unanswered.items()):
+                is_lost = not entry.expire(now) and self._nodes.fell_silent(
+                    batch.node, batch.sent_at
+                )
+                if is_lost and batch.outlives_attempts:
+                    # Resends must neither join it nor wait behind it.
+                    self._release(batch, batch.unanswered.pop(index))
+                    self._forget(entry)
                 times += [each.deadline for each in entry.attempts]
         self._sweep_at = min(times)
         self._no_sweep_before = now + _SWEEP_SECONDS + len(times) * _SWEEP_SECONDS_PER_ENTRY

@@ -15,6 +15,11 @@ public final class CallerBalance implements HttpLoad {
   private static final long WINDOW_NANOS = 200_000_000;
   private static final double SMOOTHING = 0.5;
 
+  /** Such threads delay the ranges that the node leads too, and with those every other caller. */
+  private static final double NEARLY_FULL = 0.85;
+
+  private static final int ASKED_WHEN_NEARLY_FULL = 4;
+
   private final LongSupplier nanos;
   private final LongSupplier occupiedNanos;
   private final AtomicInteger toAsk = new AtomicInteger();
@@ -55,7 +60,7 @@ public final class CallerBalance implements HttpLoad {
     toAsk.set(
         switch (standing) {
           case AS_WELL -> 0;
-          case FULLER -> 1;
+          case FULLER -> share > NEARLY_FULL ? ASKED_WHEN_NEARLY_FULL : 1;
           case LESS_STEADY -> Integer.MAX_VALUE;
         });
   }

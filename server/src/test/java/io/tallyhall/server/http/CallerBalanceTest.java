@@ -35,6 +35,14 @@ class CallerBalanceTest {
   }
 
   @Test
+  void aNearlyFullNodeAsksSeveralAtATime() {
+    shareAfterServing(10, 0.95);
+    balance.compared(Standing.FULLER);
+
+    assertThat(askedOf(10)).isEqualTo(4);
+  }
+
+  @Test
   void anOldVerdictSendsNoNewCallerAway() {
     shareAfterServing(10, 0.8);
     balance.compared(Standing.LESS_STEADY);

@@ -18,12 +18,18 @@ public final class ClientsNodeChoice implements NodeChoice {
   /** A node that has decided a call this lately is working, whatever else it refuses. */
   private static final long WORKING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long LEAST_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** How many refusals in a row a node's earlier decisions can make up for. */
+  private static final int MOST_CREDIT = 100;
+
   /** In the order in which they are tried. The first is the current one. */
   private final List<String> nodes;
 
   private final Map<String, Long> silentAt = new HashMap<>();
   private final Map<String, Long> askedAt = new HashMap<>();
   private final Map<String, Long> decidedAt = new HashMap<>();
+  private final Map<String, Integer> credit = new HashMap<>();
 
   public ClientsNodeChoice(List<String> all, RandomGenerator random) {
     nodes = new ArrayList<>(all);
@@ -37,11 +43,17 @@ public final class ClientsNodeChoice implements NodeChoice {
 
   @Override
   public void fellSilent(String node, long askedNanos) {
-    long now = System.nanoTime();
-    if (age(decidedAt, node, now) >= (now - askedNanos) / 2) {
+    if (isSilent(node, askedNanos)) {
+      long now = System.nanoTime();
       silentAt.put(node, now);
       leave(node, true, now);
     }
+  }
+
+  @Override
+  public boolean isSilent(String node, long askedNanos) {
+    long now = System.nanoTime();
+    return age(decidedAt, node, now) >= Math.max((now - askedNanos) / 2, LEAST_SILENCE_NANOS);
   }
 
   @Override
@@ -50,9 +62,10 @@ public final class ClientsNodeChoice implements NodeChoice {
     silentAt.remove(node);
     if (!(answer instanceof Answer.Retry)) {
       decidedAt.put(node, now);
+      addCredit(node, 1);
     } else if (age(decidedAt, node, now) > WORKING_NANOS) {
       leave(node, true, now);
-    } else if (answer.status() != Status.MOVING) {
+    } else if (answer.status() != Status.MOVING && addCredit(node, -1) == 0) {
       leave(node, false, now);
     }
   }
@@ -62,6 +75,12 @@ public final class ClientsNodeChoice implements NodeChoice {
     long now = System.nanoTime();
     askedAt.put(node, now);
     leave(node, false, now);
+  }
+
+  private int addCredit(String node, int change) {
+    int sum = Math.clamp((long) credit.getOrDefault(node, 0) + change, 0, MOST_CREDIT);
+    credit.put(node, sum);
+    return sum;
   }
 
   private void leave(String node, boolean evenForAvoided, long now) {

@@ -68,7 +68,7 @@ public final class HttpCaller implements Caller {
     this.loop = loop;
     this.settings = settings;
     this.nodes = nodes;
-    sweeper = loop.scheduleWithFixedDelay(dispatch, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
+    sweeper = loop.scheduleWithFixedDelay(this::sweep, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
   }
 
   /** From now on it hangs up as soon as the Python and TypeScript clients do. */
@@ -114,6 +114,12 @@ public final class HttpCaller implements Caller {
     }
   }
 
+  private void sweep() {
+    long now = System.nanoTime();
+    connections.stream().filter(each -> each.isGivenUp(now)).toList().forEach(Link::end);
+    dispatch();
+  }
+
   private void dispatch() {
     dispatchScheduled = false;
     long now = System.nanoTime();
@@ -143,6 +149,7 @@ public final class HttpCaller implements Caller {
 
     private @Nullable Future<?> silence;
     private long askedNanos = System.nanoTime();
+    private @Nullable Attempt lastToTimeOut;
     private boolean opened;
     private boolean streamed;
     private boolean keepAlive;
@@ -163,8 +170,15 @@ public final class HttpCaller implements Caller {
         request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + settings.token());
       }
       askedNanos = System.nanoTime();
+      lastToTimeOut = call.getLast();
       silence = loop.schedule(this::end, silenceNanos, TimeUnit.NANOSECONDS);
       write(request);
+    }
+
+    boolean isGivenUp(long now) {
+      return lastToTimeOut != null
+          && lastToTimeOut.isOverdue(now)
+          && nodes.isSilent(address, askedNanos);
     }
 
     @Override
@@ -227,6 +241,7 @@ public final class HttpCaller implements Caller {
     }
 
     private void answerRest(Answer answer) {
+      lastToTimeOut = null;
       if (silence != null) {
         silence.cancel(false);
       }
