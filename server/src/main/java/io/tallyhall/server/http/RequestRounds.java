@@ -19,8 +19,8 @@ public final class RequestRounds {
   /** The longest pace of a binary caller. */
   private static final long LONGEST_GAP_NANOS = 16_000_000;
 
-  /** The thread's own rounds gather as much. */
-  private static final long SHORTEST_GAP_NANOS = 1_000_000;
+  /** The thread's own rounds gather nearly as much. */
+  private static final long SHORTEST_GAP_NANOS = 2_000_000;
 
   private static final double ROOMY_SHARE = 0.15;
   private static final double FULL_SHARE = 0.5;

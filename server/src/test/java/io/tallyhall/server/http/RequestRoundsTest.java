@@ -27,7 +27,7 @@ class RequestRoundsTest {
     ioShare = 0.1;
     assertThat(defers("a")).isFalse();
     ioShare = 1;
-    links = 1;
+    links = 2;
     assertThat(defers("b")).isFalse();
   }
 
