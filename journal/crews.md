@@ -90,7 +90,7 @@ In the third row 69 and 3 calls of the first two runs were undecided, and in 0.7
 
 - **Wrong guess: that an overloaded leader could not wait a second.** Real leaders mostly counted as overloaded, and so cut at once, on top of the handover. Now all wait.
 - **Wrong guess: that the compiler's traps were the whole cause.** One local run with no traps had 41 ms, but it also had the wait. On real servers both runs with no traps fell seconds behind before the split.
-- Cutting by steps is the likeliest gain, since few calls wait at once and the followers warm up as their load grows. It had one run, of a version that copied slices twice. `experiments/thirds-by-steps.patch` mends that, and has not run on real servers.
+- Cutting by steps is the likeliest gain, since few calls wait at once and the followers warm up as their load grows. It had one run, of a version that copied slices twice. [A split by steps](split-by-steps.md) has since replaced the thirds.
 
 After that we would let a child inherit its parent's confirmed time, and name the followers as the thirds' first leaders, so that neither step holds a call.
 

@@ -76,7 +76,7 @@ final class PlacementServices {
             base.routes,
             base.finder,
             replicas.configured());
-    var splitter = new Splitter(site, hook);
+    var splitter = new Splitter(site, base.settings, hook);
     var parts = new Parts(site);
     var offers = new Offers(site, parts);
     stepAside = new StepAside(site, offers, handover, lostTime);

@@ -12,6 +12,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.routes.RangeDescriptor;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,28 +30,48 @@ class CrewTest {
   private final TestCluster cluster = new TestCluster();
 
   @Test
-  void aHotLeaderHandsOverTwoThirdsBeforeItCutsAnyMore() {
+  void aHotRangeIsCutASliceAtATimeAndItsLeaderKeepsNoneUntilItHasShedTwoThirds() {
     TestNode leader = pinnedAt(130_000, 9);
     Set<Long> replicas = holders();
 
     cluster.ask(cluster.node("n1"), new AdminRequest.Split(HOT, 32, true, 0, 1));
-    long millis =
-        cluster.await(
-            "it is split",
-            5_000,
-            () -> {
-              List<RangeDescriptor> led =
-                  slices().stream().filter(slice -> slice.leader() == leader.id()).toList();
-              assertThat(led.size() <= 3 || parts().get(leader.id()) < 0.35).isTrue();
-              return slices().size() == 32;
-            });
+    for (int step = 1; step < 32; step++) {
+      int before = step;
+      cluster.await(
+          "the next slice is cut",
+          250,
+          () -> {
+            assertThat(ledBy(leader) <= 2 || parts().get(leader.id()) < 0.35).isTrue();
+            return slices().size() > before;
+          });
+      assertThat(slices()).hasSize(step + 1);
+    }
 
-    assertThat(millis).isBetween(1_000L, 1_500L);
     assertLedInThirdsBy(replicas);
     List<RangeDescriptor> settled = slices();
     cluster.run(20_000);
     assertThat(slices()).containsExactlyInAnyOrderElementsOf(settled);
     assertThat(replicas).allMatch(id -> node(id).cluster.load().applied() < 1.03 * 130_000);
+  }
+
+  @Test
+  void aSpreadGoesStraightToOtherServersAndNoFasterThanItsCopies() {
+    TestNode leader = pinnedAt(130_000, 12);
+    Set<Long> followers = new HashSet<>(holders());
+    followers.remove(leader.id());
+
+    cluster.ask(cluster.node("n1"), new AdminRequest.Split(HOT, 32, true, 0));
+    cluster.await(
+        "half of it has left",
+        10_000,
+        () -> {
+          assertThat(ledBy(leader)).as("the rest, two copies and two new").isLessThanOrEqualTo(5);
+          return parts().get(leader.id()) < 0.51;
+        });
+    assertThat(followers.stream().mapToLong(id -> ledBy(node(id))).sum()).isLessThan(8);
+    cluster.await("it is split", 10_000, () -> slices().size() == 32);
+
+    assertThat(partsAfter(5_000)).hasSize(12);
   }
 
   @Test
@@ -124,6 +145,8 @@ class CrewTest {
   @ValueSource(ints = {0, 130_000})
   void anOperatorsSpreadOutlastsADeathAndARestartOfAll(int rate) {
     pinnedAt(rate, 12);
+    // An eighth of the load would fill a node with one.
+    cluster.running().forEach(node -> node.cluster.resources().setIoThreads(4));
     Set<Long> homeReplicas = holders();
     assertThat(split(32, 8)).allMatch(range -> range.servers() == 8);
     cluster.await("eight lead it", 10_000, () -> parts().size() >= 8);
@@ -238,6 +261,10 @@ class CrewTest {
     return cluster.groups().stream()
         .filter(range -> Bounds.ofWorkspace(HOME).covers(range.bounds()))
         .toList();
+  }
+
+  private long ledBy(TestNode node) {
+    return slices().stream().filter(slice -> slice.leader() == node.id()).count();
   }
 
   private RangeDescriptor home() {

@@ -74,7 +74,7 @@ class FullFleetTest {
     BusyFleet fleet = new BusyFleet(24, 1).rampUp().run(20);
     long leader = fleet.hotRanges().getFirst().leader();
     List<Long> voters = fleet.hotRanges().getFirst().voters();
-    assertThat(fleet.spread(32, 1).run(1).hotRanges())
+    assertThat(fleet.spread(32, 1).run(5).hotRanges())
         .filteredOn(slice -> slice.leader() != leader && voters.contains(slice.leader()))
         .hasSizeGreaterThanOrEqualTo(21);
   }

@@ -24,6 +24,8 @@ public record RaftStart(
   public enum Mode {
     /** New, and the leader for whom all have voted. It serves at once. */
     LEADING,
+    /** The same for a child whose parent offers its time to the same voters, so it need not ask. */
+    LEADING_OVER_QUICK_LINKS,
     /** New: it cannot have promised anything before. */
     FOLLOWING,
     /** Restarted, with all that it has ever synced. */

@@ -55,7 +55,8 @@ final class Role {
 
   void begin(RaftStart start) {
     switch (start.mode()) {
-      case LEADING -> lead(null);
+      case LEADING -> lead(null, false);
+      case LEADING_OVER_QUICK_LINKS -> lead(null, true);
       case FOLLOWING -> election.heardFrom(start.vote().votedFor());
       case RESUMED, RECOVERING, DAMAGED -> {}
     }
@@ -264,7 +265,8 @@ final class Role {
   RaftStart childStart(Entry split, long firstLeader) {
     Mode mode;
     if (firstLeader == self.node() && split.term() >= firstTermLed) {
-      mode = Mode.LEADING;
+      mode =
+          leadership != null && witnesses.offers() ? Mode.LEADING_OVER_QUICK_LINKS : Mode.LEADING;
     } else if (recovery.wasResumed()
         && (firstLeader == self.node() || catchUp.mayPredate(split.index()))) {
       // The child may have gone on meanwhile, even under this node, though with nothing synced
@@ -312,7 +314,7 @@ final class Role {
       election.standIfAlone();
     }
     if (election.isWon()) {
-      lead(null);
+      lead(null, false);
     }
   }
 
@@ -322,11 +324,11 @@ final class Role {
     if (election.isOpenTo(handover)) {
       durability.vote(handover.term(), self.node());
       durability.commit(handover.last().index());
-      lead(succession);
+      lead(succession, succession.showsQuickLinks());
     }
   }
 
-  private void lead(@Nullable Succession succession) {
+  private void lead(@Nullable Succession succession, boolean quickLinks) {
     // A starved leader misses ticks, so its transfer seems quicker to it than it was.
     int electionTicks =
         succession == null
@@ -335,7 +337,7 @@ final class Role {
     election.heardFrom(self.node());
     catchUp.end();
     firstTermLed = Math.min(firstTermLed, durability.term());
-    witnesses.beginTerm(succession != null && succession.showsQuickLinks());
+    witnesses.beginTerm(quickLinks);
     leadership = new LeaderState(self, log, durability, host, electionTicks, succession != null);
   }
 

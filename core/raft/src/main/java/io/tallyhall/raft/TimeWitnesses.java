@@ -79,7 +79,10 @@ final class TimeWitnesses {
         && fromMillis - witnessMillis <= MAX_LAG_MILLIS;
   }
 
-  /** {@code quickLinks}: the last leader has just shown that an offer would be found recent. */
+  /**
+   * {@code quickLinks}: the last leader, or the parent, has just shown that offers are found
+   * recent.
+   */
   void beginTerm(boolean quickLinks) {
     if (stuckTicks > Timeouts.QUICK_WITNESS) {
       // The election beside such a voter can outlast the memory of its slowness.

@@ -284,6 +284,19 @@ class TimeWitnessTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, LEADING_OVER_QUICK_LINKS", "1000, LEADING"})
+  void aSplitsChildAsksFirstOnlyIfItsParentDoes(int delayMillis, RaftStart.Mode mode) {
+    TestGroup group = witnessed(3);
+    group.delayMillis = delayMillis;
+    group.run(3_000);
+    TestNode leader = group.awaitLeader();
+    leader.propose("split");
+
+    Entry split = leader.raft().entriesAfter(0).getLast();
+    assertThat(leader.raft().childStart(split, leader.raft().leader()).mode()).isEqualTo(mode);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anIdleLeaderThatComesToNeedAFarVoterAsksFirstAndKeepsItsTermUnlessItLeaps(boolean leaps) {
     TestGroup group = witnessed(3);

@@ -7,6 +7,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Retry;
@@ -47,6 +48,7 @@ public final class SplitCommand {
   private final RpcEndpoint rpc;
   private final RouteCache routes;
   private final DirectoryClient directory;
+  private final SharedSettingsCache sharedSettings;
   private final RouteFinder finder;
   private final ClusterListings listings;
 
@@ -57,6 +59,7 @@ public final class SplitCommand {
       RpcEndpoint rpc,
       RouteCache routes,
       DirectoryClient directory,
+      SharedSettingsCache sharedSettings,
       RouteFinder finder,
       ClusterListings listings) {
     this.timers = timers;
@@ -65,6 +68,7 @@ public final class SplitCommand {
     this.rpc = rpc;
     this.routes = routes;
     this.directory = directory;
+    this.sharedSettings = sharedSettings;
     this.finder = finder;
     this.listings = listings;
   }
@@ -129,7 +133,8 @@ public final class SplitCommand {
     rpc.call(
         range.contact(book, random),
         Splitter.SPLIT,
-        new Splitter.SplitRequest(range.group(), range.bounds(), missing),
+        new Splitter.SplitRequest(
+            range.group(), range.bounds(), missing, sharedSettings.current().version()),
         CALL_TIMEOUT_MILLIS,
         answer -> {
           if (answer != null && answer.noMemory()) {

@@ -55,6 +55,11 @@ record Crew(
     return first.equals(first.firstOfWorkspace());
   }
 
+  /** If every lane of the cluster led as much. */
+  static double evenPart(Site site) {
+    return 1.0 / Math.max(1, site.peerLoads().overview().members() * site.book().self().lanes());
+  }
+
   Bounds bounds() {
     return Bounds.ofWorkspace(home);
   }
@@ -102,12 +107,19 @@ record Crew(
     return 1.0 / servers() + ROUNDING;
   }
 
-  /**
-   * Whether a server that leads that much must shed some, for the load or by an operator's number.
-   */
-  boolean isTooMuch(double width) {
+  /** Of a server that leads that much of it. */
+  Need needAt(double width) {
     int needed = Math.max(ordered, serversForLoad());
-    return needed > voters && width > 1.0 / needed + ROUNDING;
+    if (!isWide()) {
+      return Need.NONE;
+    } else if (needed <= voters || width <= 1.0 / needed + ROUNDING) {
+      return Need.CHOICE;
+    }
+    return serversForLoad() > voters ? Need.LOAD : Need.ORDER;
+  }
+
+  Parts.Terms terms(ReplicaView slice, double most, Need need) {
+    return new Parts.Terms(home, widthOf(slice), most, need == Need.LOAD);
   }
 
   /**
@@ -115,8 +127,8 @@ record Crew(
    * the work, and it is too late to copy records when the budget has become scarce.
    */
   private int servers() {
-    double widest = slices.stream().mapToDouble(Crew::widthOf).max().orElseThrow();
-    int wanted = ordered == 0 && kept && isWarm() ? (int) Math.round(1 / widest) : ordered;
+    double narrowest = slices.stream().mapToDouble(Crew::widthOf).min().orElseThrow();
+    int wanted = ordered == 0 && kept && isWarm() ? (int) Math.round(1 / narrowest) : ordered;
     return Math.max(wanted, serversForLoad());
   }
 

@@ -18,26 +18,25 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /**
  * Places the slices of hot workspaces, and of those that an operator has spread. Each is led by as
  * few servers as it needs ({@link Crew}), and balancing moves the other ranges around them.
  */
 public final class Crews implements Splitter.Dealing {
-  private static final long STEP_GAP_MILLIS = 10;
-
   private final Site site;
   private final SharedSettingsCache sharedSettings;
   private final Parts parts;
   private final MoveRequester moveRequester;
   private final SliceDealer dealer;
   private final CrewKeeper keeper;
+  private final Soon nextStep;
 
   /** Those whose rules are in force, by home. */
   private final Map<Position, Crew> crews = new TreeMap<>();
 
   private boolean active;
-  private boolean stepDue;
 
   public Crews(
       Site site,
@@ -56,6 +55,7 @@ public final class Crews implements Splitter.Dealing {
     this.moveRequester = moveRequester;
     this.dealer = new SliceDealer(site, parts, offers, handover, relocations, regrouper, splitter);
     this.keeper = new CrewKeeper(site, offers, moveRequester, relocations, finder);
+    this.nextStep = new Soon(site.timers(), this::stepAgain);
     splitter.dealBy(this);
   }
 
@@ -69,7 +69,8 @@ public final class Crews implements Splitter.Dealing {
         homes.add(bounds.first().firstOfWorkspace());
       }
     }
-    return step(homes);
+    homes.forEach(this::look);
+    return step();
   }
 
   @Override
@@ -86,12 +87,17 @@ public final class Crews implements Splitter.Dealing {
         }
       }
     }
-    stepSoon();
+    nextStep.run();
   }
 
   @Override
   public boolean isLeaving(long slice) {
     return parts.isPromised(slice) && site.replicas().leads(slice);
+  }
+
+  @Override
+  public boolean isBehind(Position home, long slice) {
+    return active && dealer.isBehind(home, slice);
   }
 
   /** Whether these rules place that slice. */
@@ -112,8 +118,12 @@ public final class Crews implements Splitter.Dealing {
     return way == Way.FOLLOWED_COPY && crew.isWide() && !Crew.isHome(view);
   }
 
-  /** Notes how that workspace stands now. */
   private Crew look(Position home) {
+    return look(home, this::trafficOf);
+  }
+
+  /** Notes how that workspace stands now. */
+  private Crew look(Position home, Function<List<ReplicaView>, Traffic> traffic) {
     List<ReplicaView> slices = parts.slicesOf(home);
     int voters = slices.stream().mapToInt(slice -> slice.voters().size()).min().orElse(1);
     // No more crews than fit in the cluster; in a small one, the workspace with most of the load.
@@ -122,7 +132,7 @@ public final class Crews implements Splitter.Dealing {
         new Crew(
             home,
             slices,
-            trafficOf(slices),
+            traffic.apply(slices),
             Math.max(1, voters),
             sharedSettings.serversOf(home),
             sharedSettings.wasSplitByAnOperator(home),
@@ -161,9 +171,14 @@ public final class Crews implements Splitter.Dealing {
     return width == 0 ? Traffic.NONE : new Traffic(rate / width, callers, claims / width);
   }
 
-  private boolean step(Set<Position> homes) {
+  /** Measuring the traffic takes longer than all the rest, and is left to the ticks. */
+  private void stepAgain() {
+    List.copyOf(crews.values()).forEach(crew -> look(crew.home(), _ -> crew.traffic()));
+    step();
+  }
+
+  private boolean step() {
     parts.tick(moveRequester::isMoving);
-    homes.forEach(this::look);
     List<Crew> hottestFirst =
         crews.values().stream()
             .sorted(Comparator.comparingDouble(crew -> -crew.traffic().rate()))
@@ -176,11 +191,11 @@ public final class Crews implements Splitter.Dealing {
       boolean isMember = crew.isWarm() && !crew.isWide() && crew.homeReplica().isPresent();
       standby += isMember ? standbyFor(crew) : 0;
       if (active) {
-        wanting |= dealer.step(crew, !sharedSettings.isPinned(crew.bounds()), this::stepSoon);
+        wanting |= dealer.step(crew, !sharedSettings.isPinned(crew.bounds()), nextStep);
       }
       if (active && crew.isHot()) {
         hot.add(crew.home());
-        wanting |= keeper.step(crew, !homesHere.isEmpty(), this::stepSoon);
+        wanting |= keeper.step(crew, !homesHere.isEmpty(), nextStep);
       }
       if (isMember) {
         homesHere.add(crew.home());
@@ -197,18 +212,5 @@ public final class Crews implements Splitter.Dealing {
     double led =
         crew.slices().stream().filter(ReplicaView::serving).mapToDouble(Crew::widthOf).sum();
     return Math.max(0, crew.part(1).leading() - crew.part(led).leading());
-  }
-
-  private void stepSoon() {
-    if (!stepDue) {
-      stepDue = true;
-      site.timers()
-          .after(
-              STEP_GAP_MILLIS,
-              () -> {
-                stepDue = false;
-                step(new TreeSet<>(crews.keySet()));
-              });
-    }
   }
 }

@@ -13,6 +13,9 @@ record Fitness(double usualPrice) {
   /** Of its time. A node that loses less may only be paying for the load that it has taken. */
   private static final double ROBBED = 0.2;
 
+  /** Like machines tell prices that are closer than this. */
+  private static final double ALIKE = 1.1;
+
   static Fitness at(Site site) {
     return new Fitness(site.peerLoads().usualPrice(site.meter().actual().price()));
   }
@@ -21,6 +24,11 @@ record Fitness(double usualPrice) {
     return node.slow() != null
         || node.lostShare() > ROBBED
         || node.price() > FAR_DEARER * usualPrice;
+  }
+
+  /** Whether it is in the quicker half, or like those that are. */
+  boolean isQuick(Load node) {
+    return !isPoor(node) && node.price() <= ALIKE * usualPrice;
   }
 
   /** The quicker half of the machines are good enough. */

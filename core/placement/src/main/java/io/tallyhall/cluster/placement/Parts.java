@@ -26,6 +26,13 @@ public final class Parts {
   /** A node's part, and the nodes that will follow it. */
   record Standing(double width, List<Long> peers) {}
 
+  /** The part of one workspace that each node leads. */
+  record Widths(Map<Long, Double> byNode) {
+    double of(long node) {
+      return byNode.getOrDefault(node, 0.0);
+    }
+  }
+
   private record Holder(Position home, long node) {}
 
   private record Heard(Standing standing, long untilMillis) {}
@@ -59,16 +66,25 @@ public final class Parts {
         .toList();
   }
 
-  double widthLedBy(long node, Position home, List<ReplicaView> slices) {
-    double width = 0;
+  Widths widths(Position home, List<ReplicaView> slices) {
+    Map<Long, Double> byNode = new HashMap<>();
     for (ReplicaView slice : slices) {
-      width += slice.leader() == node && !isPromised(slice.group()) ? Crew.widthOf(slice) : 0;
+      if (!isPromised(slice.group())) {
+        byNode.merge(slice.leader(), Crew.widthOf(slice), Double::sum);
+      }
     }
     for (Promise promise : promises.values()) {
-      width += promise.taker() == node && promise.home().equals(home) ? promise.width() : 0;
+      if (promise.home().equals(home)) {
+        byNode.merge(promise.taker(), promise.width(), Double::sum);
+      }
     }
-    Heard told = heard.get(new Holder(home, node));
-    return told == null ? width : Math.max(width, told.standing().width());
+    heard.forEach(
+        (holder, told) -> {
+          if (holder.home().equals(home)) {
+            byNode.merge(holder.node(), told.standing().width(), Math::max);
+          }
+        });
+    return new Widths(byNode);
   }
 
   /** Whether that node shares ranges with another that has lately taken a part. */
@@ -103,7 +119,7 @@ public final class Parts {
 
   Standing standing(Position home) {
     return new Standing(
-        widthLedBy(site.book().selfId(), home, slicesOf(home)),
+        widths(home, slicesOf(home)).of(site.book().selfId()),
         List.copyOf(site.replicas().peers()));
   }
 

@@ -126,7 +126,7 @@ public final class Regrouper {
   private boolean wouldUnbalance(ReplicaView view, Member from, Load to) {
     MemberLoad giver = site.peerLoads().all().get(from.id());
     Load after = to.plus(site.meter().traffic(view.group()), 0, 1);
-    return after.stored() > ceiling()
+    return after.stored() > ceiling(view, from)
         || (giver != null
             && !dealt.contains(view.group())
             && after.stored()
@@ -137,13 +137,20 @@ public final class Regrouper {
     long group = view.group();
     offers.make(
         to.id(),
-        offers.of(view, false, true, Offer.Reason.REGROUP, site.meter().actual()).upTo(ceiling()),
+        offers
+            .of(view, false, true, Offer.Reason.REGROUP, site.meter().actual())
+            .upTo(ceiling(view, from)),
         () -> moveRequester.start(group, from.id(), to.id(), false, this::moveEnded));
   }
 
-  /** A set of quick machines stores more than the mean, and this node is one of it. */
-  private double ceiling() {
-    return OVERFILLED * Math.max(tolerance.mean(false), site.meter().actual().stored());
+  /**
+   * A set of quick machines stores more than the mean, and this node is one of it. A slice may also
+   * leave any fuller node, as its workspace's first replicas are until the spread ends.
+   */
+  private double ceiling(ReplicaView view, Member from) {
+    double usual = OVERFILLED * Math.max(tolerance.mean(false), site.meter().actual().stored());
+    MemberLoad giver = dealt.contains(view.group()) ? site.peerLoads().all().get(from.id()) : null;
+    return giver == null ? usual : Math.max(usual, giver.load().stored());
   }
 
   private void moveEnded(Move.State state) {

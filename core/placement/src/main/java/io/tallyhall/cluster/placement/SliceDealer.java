@@ -4,39 +4,45 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
 import io.tallyhall.cluster.net.Retry;
-import io.tallyhall.platform.Peers;
+import io.tallyhall.cluster.placement.SliceTakers.Copy;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaView;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.ToDoubleBiFunction;
-import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives slices away while this node leads more than its part of a workspace: to followers first,
- * and to other nodes only if the workspace needs more servers. A taker ends with less than this
- * node had, so the giving ends.
+ * Gives slices away while this node leads more than its part of a workspace. A taker ends with less
+ * than this node had, so the giving ends. Followers take them first, which needs no copy, except in
+ * a {@linkplain #isGentle gentle} spread.
  */
 final class SliceDealer {
   /**
-   * How much this node wants a copy.
+   * How much this node wants to give a slice away.
    *
+   * @param overdueMillis negative until its need has lasted long enough for a copy
    * @param most the widest part that the taker may end with
-   * @param needed even a fuller node will do
-   * @param choosy a clearly worse machine will not
    */
-  private record Urge(double most, boolean needed, boolean forLoad, boolean choosy) {}
+  private record Urge(Need need, long overdueMillis, double most) {
+    boolean isDue() {
+      return overdueMillis >= 0;
+    }
+
+    boolean isSearching() {
+      return overdueMillis < SEARCH_MILLIS;
+    }
+
+    boolean takesAnyMachine() {
+      return !isSearching() && need != Need.CHOICE;
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(SliceDealer.class);
 
@@ -49,10 +55,12 @@ final class SliceDealer {
   /** By then the directory has named better takers, if there are any. */
   private static final long SEARCH_MILLIS = 3_000;
 
+  /** In a gentle spread, so that a follower's windows and pace keep up with its calls. */
+  private static final long HANDOVER_GAP_MILLIS = 140;
+
+  private static final double ANY_PART = 1 + Crew.ROUNDING;
   private static final long HANDOVER_MILLIS = 500;
   private static final int COPIES_AT_ONCE = 4;
-
-  /** An operator's spread is in no hurry, and copies slow a busy node's calls. */
   private static final int GENTLE_COPIES_AT_ONCE = 2;
 
   private final Site site;
@@ -66,7 +74,11 @@ final class SliceDealer {
   /** When each workspace's excess will have lasted long enough for a copy, or the last began. */
   private final Map<Position, Long> dueMillis = new HashMap<>();
 
+  /** By workspace, a slice that should leave, and lacks a taker or a place for its copy. */
+  private final Map<Position, Long> waiting = new HashMap<>();
+
   private long roomyMillis;
+  private long handedMillis = Long.MIN_VALUE;
 
   SliceDealer(
       Site site,
@@ -88,24 +100,31 @@ final class SliceDealer {
 
   void tick(Set<Position> homes) {
     dueMillis.keySet().retainAll(homes);
+    waiting.keySet().retainAll(homes);
     roomyMillis = site.meter().isOverloaded() ? roomyMillis : site.nowMillis();
+  }
+
+  /** Whether another slice of that one's workspace waits to leave. */
+  boolean isBehind(Position home, long slice) {
+    return waiting.getOrDefault(home, slice) != slice;
   }
 
   /** Hands a slice that was just cut to the follower with the least, which is not asked first. */
   void deal(Crew crew, ReplicaView slice) {
-    double own = widthOf(site.book().selfId(), crew);
-    if (own <= crew.mostWidth() || Crew.isHome(slice)) {
-      return;
+    SliceTakers takers = takersOf(crew);
+    double own = takers.ownWidth();
+    if (own > crew.mostWidth() && !Crew.isHome(slice) && !isGentle(crew, crew.needAt(own))) {
+      takers
+          .followers(slice, own - Crew.ROUNDING)
+          .findFirst()
+          .ifPresent(
+              taker -> dealTo(taker.member().id(), slice, crew.terms(slice, own, Need.NONE)));
     }
-    Optional<MemberLoad> least =
-        followers(crew, slice)
-            .min(Comparator.comparingDouble(node -> widthOf(node.member().id(), crew)));
-    if (least.isEmpty() || widthOf(least.get().member().id(), crew) + Crew.widthOf(slice) >= own) {
-      return;
-    }
+  }
+
+  private void dealTo(long taker, ReplicaView slice, Parts.Terms terms) {
     long group = slice.group();
-    long taker = least.get().member().id();
-    promiseLead(group, terms(crew, slice, own, false), taker);
+    promiseLead(group, terms, taker);
     Retry.run(
         site.timers(),
         DEAL_RETRY,
@@ -122,64 +141,102 @@ final class SliceDealer {
    * other servers for the workspace.
    */
   boolean step(Crew crew, boolean mayCut, Runnable next) {
+    SliceTakers takers = takersOf(crew);
     List<ReplicaView> led =
         crew.slices().reversed().stream()
             .filter(slice -> slice.serving() && !parts.isPromised(slice.group()))
             .toList();
-    double own = widthOf(site.book().selfId(), crew);
+    List<ReplicaView> movable = led.stream().filter(this::isMovable).toList();
+    double own = takers.ownWidth();
     boolean swamped = isSwampedBy(crew, own);
-    List<ReplicaView> movable =
-        led.stream()
-            .filter(
-                slice -> !relocations.isBusy(slice.group()) && !regrouper.isPending(slice.group()))
-            .filter(slice -> slice.waitsFor() == ReplicaView.Wait.NOTHING)
-            .toList();
-    if (!crew.isWide()
-        && crew.ordered() <= 1
-        && offers.count() == 0
-        && leaveToAQuickerFollower(crew, movable, next)) {
+    waiting.remove(crew.home());
+    if (leaveToAQuickerFollower(crew, takers, movable, next)) {
       return false;
     } else if (crew.isUnsplit() || (own <= crew.mostWidth() && !swamped)) {
       dueMillis.remove(crew.home());
       return false;
     }
-    boolean needsOthers = swamped || crew.isWide();
+    Need need = swamped ? Need.LOAD : crew.needAt(own);
     if (offers.count() > 0 || movable.isEmpty()) {
-      return needsOthers;
+      return need != Need.NONE;
     }
-    boolean needed = swamped || crew.isTooMuch(own);
-    boolean forLoad = swamped || (needed && crew.serversForLoad() > crew.voters());
-    long overdueMillis = overdueMillis(crew, movable.getFirst(), needsOthers);
-    boolean due = overdueMillis >= 0;
-    if (due && forLoad && mayCut && cutFiner(crew, movable, swamped && led.size() == 1)) {
+    long overdueMillis = overdueMillis(crew, movable.getFirst(), need);
+    boolean mustCut = swamped && led.size() == 1;
+    if (overdueMillis >= 0 && need == Need.LOAD && mayCut && cutFiner(crew, movable, mustCut)) {
       return true;
     }
-    // A swamped node gives one slice in a tick, to see what that does.
-    boolean sheds = swamped && own <= crew.mostWidth();
-    double most = sheds && led.size() > 1 ? 1 : own - Crew.ROUNDING;
-    boolean searching = overdueMillis < SEARCH_MILLIS;
-    if (due && searching && !sheds) {
-      // What a taker got beyond its part would be copied twice.
-      most = Math.min(most, fullPart(crew, movable.getFirst()));
+    // Home stays, since the other slices' claims would wait while it moved.
+    List<ReplicaView> leaving = movable.stream().filter(slice -> !Crew.isHome(slice)).toList();
+    double less = own - Crew.ROUNDING;
+    if (own > crew.mostWidth()) {
+      give(crew, takers, leaving, new Urge(need, overdueMillis, less), next);
+    } else {
+      // A swamped node gives one slice in a tick, to see what that does.
+      var urge = new Urge(need, overdueMillis, led.size() > 1 ? ANY_PART : less);
+      give(crew, takers, leaving, urge, parts::noteSwamped);
     }
-    Runnable then = sheds ? parts::noteSwamped : next;
-    if (!handOver(crew, movable, most, (offer, node) -> room(crew, offer, node), then)
-        && needsOthers) {
-      var urge = new Urge(most, needed, forLoad, searching || !needed);
-      Optional<Runnable> copy = planCopy(crew, movable, urge, then);
-      if (copy.isEmpty() && !needed) {
-        dueMillis.remove(crew.home());
-      } else if (due
-          && relocations.underWay()
-              < (forLoad || !isBusy() ? COPIES_AT_ONCE : GENTLE_COPIES_AT_ONCE)) {
-        copy.ifPresent(Runnable::run);
-      }
-    }
-    return needsOthers;
+    return need != Need.NONE;
   }
 
-  private boolean isBusy() {
-    return site.meter().actual().led() >= NodeLoadMeter.LEAST_HOT_RATE;
+  private void give(
+      Crew crew, SliceTakers takers, List<ReplicaView> slices, Urge urge, Runnable then) {
+    if (slices.isEmpty()) {
+      return;
+    }
+    Need need = urge.need();
+    boolean gentle = isGentle(crew, need);
+    // What a taker got beyond its part would be copied twice.
+    double part =
+        urge.isDue() && urge.isSearching() && urge.most() < ANY_PART
+            ? Math.min(urge.most(), fullPart(crew, slices.getFirst()))
+            : urge.most();
+    Optional<ReplicaView> copied =
+        slices.stream().filter(it -> need != Need.NONE && relocations.isHealthy(it)).findFirst();
+    Optional<Copy> copy =
+        copied.flatMap(it -> takers.copyOf(it, need, part, urge.takesAnyMachine()));
+    boolean mayCopy =
+        copy.isPresent() && urge.isDue() && relocations.underWay() < copiesAtOnce(crew);
+    // Slices that gather here would slow this node, so only one waits for a better taker.
+    boolean gather = gentle && slices.size() > 1;
+    boolean sparesFollowers =
+        gentle
+            && (handedMillis > site.nowMillis() - HANDOVER_GAP_MILLIS
+                || (copy.filter(Copy::hasRoom).isPresent() && (mayCopy || !gather)));
+    double most = gather ? urge.most() : part;
+    if (!sparesFollowers
+        && handOver(crew, takers, slices, most, (it, to) -> takers.roomOf(to, it, need), then)) {
+      return;
+    }
+    if (mayCopy) {
+      begin(copy.orElseThrow(), then);
+    } else if (copy.isEmpty() && need == Need.CHOICE && !site.meter().hasJustSliced()) {
+      dueMillis.remove(crew.home());
+    } else if (copy.isPresent() || urge.isSearching() || sparesFollowers) {
+      copied.ifPresent(slice -> waiting.put(crew.home(), slice.group()));
+    }
+  }
+
+  /**
+   * A hot workspace that only an operator spreads is in no hurry. Its followers keep their room for
+   * sending the copies, so they get only the slices that nobody else has room for.
+   */
+  private boolean isGentle(Crew crew, Need need) {
+    return (need == Need.CHOICE || need == Need.ORDER)
+        && crew.isWarm()
+        && !site.meter().isOverloaded();
+  }
+
+  /** Copies slow a busy node's calls, so they are hurried only if its set cannot go on. */
+  private static int copiesAtOnce(Crew crew) {
+    return crew.isWarm() && crew.serversForLoad() == crew.voters()
+        ? GENTLE_COPIES_AT_ONCE
+        : COPIES_AT_ONCE;
+  }
+
+  private boolean isMovable(ReplicaView slice) {
+    return !relocations.isBusy(slice.group())
+        && !regrouper.isPending(slice.group())
+        && slice.waitsFor() == ReplicaView.Wait.NOTHING;
   }
 
   private boolean isSwampedBy(Crew crew, double own) {
@@ -187,10 +244,9 @@ final class SliceDealer {
         && own * crew.traffic().rate() > site.meter().actual().led() / 2;
   }
 
-  /** Negative until this node's need of other servers has lasted long enough for a copy. */
-  private long overdueMillis(Crew crew, ReplicaView slice, boolean needsOthers) {
+  private long overdueMillis(Crew crew, ReplicaView slice, Need need) {
     long now = site.nowMillis();
-    if (!needsOthers) {
+    if (need == Need.NONE) {
       dueMillis.remove(crew.home());
       return -1;
     }
@@ -202,19 +258,14 @@ final class SliceDealer {
 
   /** A server's part, or more in a cluster with too few servers. */
   private double fullPart(Crew crew, ReplicaView slice) {
-    return Math.max(crew.mostWidth(), evenPart() + Crew.widthOf(slice) - Crew.ROUNDING);
-  }
-
-  /** If every lane of the cluster led as much. */
-  private double evenPart() {
-    return 1.0 / Math.max(1, site.peerLoads().overview().members() * site.book().self().lanes());
+    return Math.max(crew.mostWidth(), Crew.evenPart(site) + Crew.widthOf(slice) - Crew.ROUNDING);
   }
 
   /** Two slices for each server even out over a cluster that has fewer than the load asks for. */
   private boolean cutFiner(Crew crew, List<ReplicaView> movable, boolean anyway) {
     double widest =
         crew.serversForLoad() > crew.voters()
-            ? Math.max(crew.mostWidth(), evenPart() + Crew.ROUNDING) / 2
+            ? Math.max(crew.mostWidth(), Crew.evenPart(site) + Crew.ROUNDING) / 2
             : 1;
     boolean cut = false;
     for (ReplicaView slice : movable) {
@@ -225,6 +276,7 @@ final class SliceDealer {
       LedRange range = site.ranges().led(slice.group());
       cut |=
           range != null
+              && ways > 1
               && SplitPolicy.divisibleShare(range) > 0.5
               && splitter.split(
                   slice.group(), SplitPoints.evenly(requireNonNull(slice.bounds()), ways));
@@ -233,13 +285,18 @@ final class SliceDealer {
   }
 
   /** This is the one way in which a hot range changes its leader whole, short of a fault. */
-  private boolean leaveToAQuickerFollower(Crew crew, List<ReplicaView> movable, Runnable then) {
+  private boolean leaveToAQuickerFollower(
+      Crew crew, SliceTakers takers, List<ReplicaView> movable, Runnable then) {
+    if (crew.isWide() || crew.ordered() > 1 || offers.count() > 0) {
+      return false;
+    }
     Fitness fitness = Fitness.at(site);
     Load own = site.meter().actual();
     return handOver(
         crew,
+        takers,
         movable,
-        1 + Crew.ROUNDING,
+        ANY_PART,
         (_, node) -> fitness.isFarDearer(own, node.load()) ? own.fullness() : -1,
         then);
   }
@@ -247,27 +304,26 @@ final class SliceDealer {
   /** {@code room} gives the highest {@link Offer#after} at which a follower may take a slice. */
   private boolean handOver(
       Crew crew,
-      List<ReplicaView> movable,
+      SliceTakers takers,
+      List<ReplicaView> slices,
       double most,
       ToDoubleBiFunction<Offer, MemberLoad> room,
       Runnable then) {
     Load own = site.meter().expected();
-    Map<Long, Double> widths = new HashMap<>();
-    ToDoubleFunction<MemberLoad> width =
-        node -> widths.computeIfAbsent(node.member().id(), id -> widthOf(id, crew));
-    for (ReplicaView slice : movable) {
+    for (ReplicaView slice : slices) {
       long group = slice.group();
       Offer offer = offers.of(slice, true, false, Offer.Reason.BALANCE, own);
       Optional<MemberLoad> taker =
-          followers(crew, slice)
-              .filter(node -> width.applyAsDouble(node) + Crew.widthOf(slice) <= most)
+          takers
+              .followers(slice, most)
               .filter(node -> site.host().hasCaughtUp(group, node.member().id()))
-              .filter(node -> mayAsk(node, offer))
+              .filter(
+                  node -> offer.suits(node.load()) && !offers.hasJustRefused(node.member().id()))
               .filter(node -> offer.after(node.load()) <= room.applyAsDouble(offer, node))
-              .min(Comparator.comparingDouble(width));
+              .findFirst();
       if (taker.isPresent()) {
         long id = taker.get().member().id();
-        Parts.Terms terms = terms(crew, slice, most, false);
+        Parts.Terms terms = crew.terms(slice, most, Need.NONE);
         offers.make(
             id,
             offer.upTo(room.applyAsDouble(offer, taker.get())).as(terms),
@@ -283,108 +339,30 @@ final class SliceDealer {
     return false;
   }
 
-  /** A new member takes its part as it gives away its other ranges. */
-  private static double room(Crew crew, Offer offer, MemberLoad taker) {
-    double work = offer.giver().fullness() / offer.giver().price();
-    return crew.isWide()
-        ? Double.MAX_VALUE
-        : taker.load().price() * ((1 + Tolerance.SHARE) * work + offer.traffic().leading());
-  }
-
-  /** Home stays, since the other slices' claims would wait while it moved. */
-  private Optional<Runnable> planCopy(
-      Crew crew, List<ReplicaView> movable, Urge urge, Runnable then) {
-    double most = urge.most();
-    Load own = site.meter().expected();
-    Optional<ReplicaView> next =
-        movable.stream().filter(it -> !Crew.isHome(it) && relocations.isHealthy(it)).findFirst();
-    if (next.isEmpty()) {
-      return Optional.empty();
-    }
-    ReplicaView slice = next.get();
-    double fullest = urge.needed() ? Double.MAX_VALUE : fullestByChoice(own);
-    Offer offer = offers.of(slice, true, true, Offer.Reason.BALANCE, own).upTo(fullest);
-    Map<Long, Double> widths = new HashMap<>();
-    ToDoubleFunction<MemberLoad> after =
-        node ->
-            Crew.widthOf(slice)
-                + widths.computeIfAbsent(node.member().id(), id -> widthOf(id, crew));
-    double full = Math.min(most, crew.mostWidth());
-    Predicate<MemberLoad> fits = node -> after.applyAsDouble(node) <= full;
-    Fitness fitness = Fitness.at(site);
-    Optional<MemberLoad> best =
-        offers.takers().stream()
-            .filter(node -> mayAsk(node, offer) && !offers.seemsFull(node.member().id()))
-            .filter(node -> offer.after(node.load()) <= fullest)
-            .filter(node -> urge.forLoad() || isInThisLane(node))
-            .filter(node -> !(urge.choosy() && fitness.isClearlyWorse(node.load(), own)))
-            .filter(node -> relocations.placeFor(node.member(), slice) != Peers.NOBODY)
-            .filter(node -> after.applyAsDouble(node) <= most)
-            .min(
-                Comparator.comparing((MemberLoad node) -> !fits.test(node))
-                    .thenComparing(node -> fitness.isPoor(node.load()))
-                    .thenComparingDouble(
-                        node -> (fits.test(node) ? -1 : 1) * after.applyAsDouble(node))
-                    .thenComparing(
-                        node ->
-                            urge.needed() && !parts.followsATaker(node.member().id(), crew.home()))
-                    .thenComparingDouble(node -> offer.after(node.load())));
-    return best.map(
-        taker ->
-            () -> {
-              long id = taker.member().id();
-              long from = relocations.placeFor(taker.member(), slice);
-              Parts.Terms terms =
-                  terms(crew, slice, fits.test(taker) ? full : most, urge.forLoad());
-              offers.make(
-                  id,
-                  offer.as(terms),
-                  () -> {
-                    LOG.debug("Giving slice {} to {}", slice.group(), taker.member().name());
-                    parts.promise(slice.group(), terms, id);
-                    dueMillis.put(crew.home(), site.nowMillis());
-                    relocations.moveAway(from, id, offer, then);
-                    then.run();
-                  },
-                  then);
-            });
-  }
-
-  /** A spread that nothing needs fills no taker beyond its share, nor beyond this node's work. */
-  private double fullestByChoice(Load own) {
-    double share = (1 + Tolerance.SHARE) * site.peerLoads().mean(own).cost();
-    return Math.min(share, own.price() * own.leading());
-  }
-
-  /** Lanes of one number lie on different servers, and an operator counts servers. */
-  private boolean isInThisLane(MemberLoad node) {
-    return node.member().lane() == Math.min(site.book().self().lane(), node.member().lanes() - 1);
-  }
-
-  private boolean mayAsk(MemberLoad node, Offer offer) {
-    return offer.suits(node.load()) && !offers.hasJustRefused(node.member().id());
-  }
-
-  /** An operator's number of servers counts for more than a price. */
-  private Stream<MemberLoad> followers(Crew crew, ReplicaView slice) {
-    Fitness fitness = Fitness.at(site);
-    Load own = site.meter().actual();
-    return site.peerLoads().all().values().stream()
-        .filter(node -> slice.voters().contains(node.member().id()))
-        .filter(node -> node.load().canLead() && !node.load().isClearlyLessSteadyThan(own))
-        .filter(node -> crew.ordered() > 1 || !fitness.isClearlyWorse(node.load(), own));
+  private void begin(Copy copy, Runnable then) {
+    Offer offer = copy.offer();
+    Parts.Terms terms = requireNonNull(offer.terms());
+    long taker = copy.taker().member().id();
+    offers.make(
+        taker,
+        offer,
+        () -> {
+          LOG.debug("Giving slice {} to {}", offer.group(), copy.taker().member().name());
+          parts.promise(offer.group(), terms, taker);
+          dueMillis.put(terms.home(), site.nowMillis());
+          relocations.moveAway(copy.from(), taker, offer, then);
+          then.run();
+        },
+        then);
   }
 
   private void promiseLead(long group, Parts.Terms terms, long taker) {
+    handedMillis = site.nowMillis();
     parts.promise(group, terms, taker);
     site.meter().expect(group, site.meter().traffic(group), false, true, HANDOVER_MILLIS);
   }
 
-  private double widthOf(long node, Crew crew) {
-    return parts.widthLedBy(node, crew.home(), crew.slices());
-  }
-
-  private static Parts.Terms terms(Crew crew, ReplicaView slice, double most, boolean forLoad) {
-    return new Parts.Terms(crew.home(), Crew.widthOf(slice), most, forLoad);
+  private SliceTakers takersOf(Crew crew) {
+    return new SliceTakers(site, parts, offers, relocations, crew);
   }
 }

@@ -5,6 +5,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -48,33 +49,29 @@ public final class SplitPoints {
         .toList();
   }
 
-  /**
-   * If the range has all of one workspace that many of the points lie within: the edges, and only
-   * the points nearest to where it would be cut that many ways. Otherwise all the points.
-   */
-  static List<Position> coarsely(Bounds range, List<Position> points, int ways) {
-    List<Position> within =
-        points.stream().filter(point -> !point.equals(point.firstOfWorkspace())).sorted().toList();
-    if (ways < 2
-        || within.size() < ways
-        || within.getFirst().workspace() != within.getLast().workspace()
-        || !range.covers(Bounds.ofWorkspace(within.getFirst()))) {
-      return points;
+  /** The points that divide a slice within that width of its end, in order, or else the last. */
+  static List<Position> lastWithin(Bounds slice, Collection<Position> points, double width) {
+    List<Position> last = new ArrayList<>();
+    for (Position point : points.stream().sorted(Comparator.reverseOrder()).toList()) {
+      if (divides(slice, point)
+          && (last.isEmpty() || new Bounds(point, slice.last()).width() <= width + Crew.ROUNDING)) {
+        last.add(point);
+      }
     }
-    List<Position> few = spread(within.getFirst().firstOfWorkspace(), 1);
-    for (int i = 1; i < ways; i++) {
-      few.add(within.get((int) Math.round((within.size() + 1.0) * i / ways) - 1));
-    }
-    return few;
+    return last.reversed();
   }
 
   /** Those that would really divide the range, in order, and no more than fit in one entry. */
   public static List<Position> inside(Bounds range, Collection<Position> points) {
     return points.stream()
-        .filter(point -> range.contains(point) && !point.equals(range.first()))
+        .filter(point -> divides(range, point))
         .distinct()
         .sorted()
         .limit(Groups.MAX_SPLIT_CHILDREN)
         .toList();
+  }
+
+  private static boolean divides(Bounds range, Position point) {
+    return range.contains(point) && !point.equals(range.first());
   }
 }
