@@ -30,6 +30,9 @@ abstract class TurnScheduler implements LeaderContext {
   /** Refusals are an overload once they have gone on for this long, with no such gap. */
   private static final long OVERLOAD_NANOS = 500_000_000;
 
+  /** A chore takes each replica a few tenths of this. See journal/months-end.md. */
+  private static final long CHORE_NANOS = 1_000_000;
+
   private final Environment node;
   private final AgreedClock agreedClock;
   private final NodeCalendar calendar;
@@ -45,6 +48,7 @@ abstract class TurnScheduler implements LeaderContext {
   private int claimants;
   private int starts;
   private int startsPerRange = STARTS_PER_TURN;
+  private long nextChoreNanos = Long.MIN_VALUE;
   private long turn;
   private long nanos;
   private long millis;
@@ -143,6 +147,14 @@ abstract class TurnScheduler implements LeaderContext {
     boolean granted = starts < STARTS_PER_TURN || startedInTurn < startsPerRange;
     starts += granted ? weight : 0;
     return granted;
+  }
+
+  @Override
+  public boolean tryChore() {
+    // The clock is read once a turn, so a lane whose turns grow long does fewer.
+    boolean isDue = nanos() >= nextChoreNanos;
+    nextChoreNanos = isDue ? nanos() + CHORE_NANOS : nextChoreNanos;
+    return isDue;
   }
 
   @Override

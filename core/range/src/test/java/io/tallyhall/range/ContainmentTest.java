@@ -186,7 +186,7 @@ class ContainmentTest {
           return false;
         };
 
-    term.guard().runChore(new HoldSweeper(term, new Escrow(term), throwsOnTheFirst)::sweep);
+    term.guard().runChore(new HoldSweeper(term, new Escrow(term), throwsOnTheFirst, _ -> {})::sweep);
     rig.settle();
 
     assertThat(term.ledger().holds().size()).isOne();

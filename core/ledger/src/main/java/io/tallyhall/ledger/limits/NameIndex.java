@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.limits;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
@@ -16,12 +17,21 @@ final class NameIndex {
 
   private final int[] ids;
 
-  private NameIndex(int[] ids) {
+  /** The ids of those that share name and meter with another. Each decision asks, and few do. */
+  private final BitSet withKin;
+
+  private NameIndex(int[] ids, BitSet withKin) {
     this.ids = ids;
+    this.withKin = withKin;
   }
 
   static NameIndex of(List<Limit> limits) {
-    return Alike.shared(new NameIndex(limits.stream().sorted(ORDER).mapToInt(Limit::id).toArray()));
+    List<Limit> sorted = limits.stream().sorted(ORDER).toList();
+    BitSet withKin = new BitSet();
+    for (int i = 1; i < sorted.size(); i++) {
+      noteIfAkin(sorted.get(i - 1), sorted.get(i), withKin);
+    }
+    return Alike.shared(new NameIndex(sorted.stream().mapToInt(Limit::id).toArray(), withKin));
   }
 
   /** With the one that comes after those limits. */
@@ -30,7 +40,22 @@ final class NameIndex {
     int[] more = Arrays.copyOf(ids, ids.length + 1);
     System.arraycopy(ids, at, more, at + 1, ids.length - at);
     more[at] = added.id();
-    return Alike.shared(new NameIndex(more));
+    BitSet moreKin = (BitSet) withKin.clone();
+    if (at > 0) {
+      noteIfAkin(limits.get(ids[at - 1]), added, moreKin);
+    }
+    return Alike.shared(new NameIndex(more, moreKin));
+  }
+
+  private static boolean areAkin(Limit one, Limit other) {
+    return one.name().equals(other.name()) && one.meter() == other.meter();
+  }
+
+  private static void noteIfAkin(Limit one, Limit other, BitSet withKin) {
+    if (areAkin(one, other)) {
+      withKin.set(one.id());
+      withKin.set(other.id());
+    }
   }
 
   /** The ids of that name's limits, lowest first. */
@@ -42,6 +67,9 @@ final class NameIndex {
 
   /** Likewise for those with that one's name and meter. */
   int[] akinTo(Limit wanted, List<Limit> limits) {
+    if (wanted.id() < ids.length && !withKin.get(wanted.id()) && areAkin(wanted, limits.get(wanted.id()))) {
+      return new int[] {wanted.id()};
+    }
     return matching(
         limits,
         limit -> {
@@ -72,7 +100,7 @@ final class NameIndex {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof NameIndex that && Arrays.equals(ids, that.ids);
+    return other instanceof NameIndex that && Arrays.equals(ids, that.ids) && withKin.equals(that.withKin);
   }
 
   @Override

@@ -103,16 +103,21 @@ public final class Accounts implements LedgerPart<Accounts> {
    * Visits the accounts that are due by then, the earliest first, while the visitor returns true.
    */
   public void scanDue(long timeMs, Predicate<Account> visitor) {
-    due.scan(timeMs, slot -> visitor.test(get(slot, (int) slot.keyLow())));
+    due.scan(Long.MIN_VALUE, timeMs, slot -> visitor.test(get(slot, (int) slot.keyLow())));
   }
 
   public long soonestAlertMs() {
     return alertsDue.soonestMs();
   }
 
-  /** Visits those whose alerts need their leader, from where the last visitor returned false. */
-  public void scanAlertsDue(long timeMs, Predicate<Account> visitor) {
-    alertsDue.scanOnward(timeMs, slot -> visitor.test(get(slot, (int) slot.keyLow())));
+  /** Visits those whose alerts need their leader at any time, from where the last visitor returned false. */
+  public void scanAlertsUnderWay(Predicate<Account> visitor) {
+    alertsDue.scanOnward(0, slot -> visitor.test(get(slot, (int) slot.keyLow())));
+  }
+
+  /** Visits the others that have a watched period which has ended by then, the earliest first. */
+  public void scanEndedWatches(long timeMs, Predicate<Account> visitor) {
+    alertsDue.scan(1, timeMs, slot -> visitor.test(get(slot, (int) slot.keyLow())));
   }
 
   /** {@link #find} stops at a missing rank, so one that others follow leaves a blank behind. */
@@ -161,6 +166,11 @@ public final class Accounts implements LedgerPart<Accounts> {
     }
     Prefetch.keep(touched);
     return found;
+  }
+
+  /** Null if it has gone since. */
+  public @Nullable Account inSlot(Position slot) {
+    return at(slot, (int) slot.keyLow());
   }
 
   public Account get(Position position, int rank) {

@@ -11,6 +11,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.PlainCharge;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Period;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,14 @@ public final class ChargeRows {
       others[i - 1] = narrowTo(row, account.touch(limits[i], timeMs));
     }
     objects[row + OTHER_SHARES] = others;
+    for (int limit : limits) {
+      // The leader must see the call that opens the next period.
+      Period period = account.peek(limit, timeMs).period();
+      long opensAtMs = account.nextPeriodOpensAtMs(period);
+      if (timeMs < opensAtMs && opensAtMs < numbers[row + BEFORE_MS]) {
+        numbers[row + BEFORE_MS] = opensAtMs;
+      }
+    }
     objects[row + NAME] =
         account.isShared() || account.limitSet().itemises() ? null : account.name();
     objects[row + METER_NAME] = account.limitSet().amountsOf(cost).meter(0);

@@ -57,9 +57,9 @@ final class DueAccounts {
     }
   }
 
-  /** Visits the slots that are due by then, the earliest first, while the visitor returns true. */
-  void scan(long timeMs, Predicate<Position> visitor) {
-    for (Due due : byTime) {
+  /** Visits the slots that are due within those times, the earliest first, while the visitor returns true. */
+  void scan(long fromMs, long timeMs, Predicate<Position> visitor) {
+    for (Due due : byTime.tailSet(new Due(fromMs, Position.MIN))) {
       if (due.atMs > timeMs || !visitor.test(due.slot)) {
         return;
       }

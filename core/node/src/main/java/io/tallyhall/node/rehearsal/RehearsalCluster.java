@@ -40,6 +40,7 @@ final class RehearsalCluster implements Scheduler, AutoCloseable {
   private final Resender resender;
 
   RehearsalCluster(RandomGenerator random) throws IOException {
+    cluster.sendAlertsTo((_, taken) -> cluster.inNextStep(() -> taken.accept(true)));
     for (String name : NAMES) {
       cluster.start(name, new HeapDisk(), random);
     }

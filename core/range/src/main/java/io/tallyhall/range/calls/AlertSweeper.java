@@ -5,16 +5,16 @@ import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.command.AlertCommand;
-import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.rules.WatchChain;
 import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.AlertTimes;
 import io.tallyhall.range.leader.AlertLine;
 import io.tallyhall.range.leader.LeaderTerm;
-import io.tallyhall.range.leader.PeriodOpener;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -41,7 +41,11 @@ public final class AlertSweeper {
   /** The slots of the accounts whose look is being logged. */
   private final Set<Position> looking = new HashSet<>();
 
+  /** Those whose look waits for the lane's pace; at most {@link #MOST_COMMANDS}. */
+  private final SequencedSet<Position> toLookAt = new LinkedHashSet<>();
+
   private int looksLeft;
+  private boolean awaitsItsTurn;
 
   public AlertSweeper(LeaderTerm term) {
     this.term = term;
@@ -63,9 +67,13 @@ public final class AlertSweeper {
       return false;
     }
     looksLeft = LOOKS_A_TICK;
-    accounts.scanAlertsDue(term.time().nowMs(), this::visit);
+    accounts.scanAlertsUnderWay(this::visit);
+    if (toLookAt.isEmpty()) {
+      accounts.scanEndedWatches(term.time().nowMs(), this::visit);
+    }
+    lookInTurn();
     boolean hasMore = ofParties.sweep();
-    return line.giveTurns() || looksLeft <= 0 || hasMore;
+    return line.giveTurns() || looksLeft <= 0 || !toLookAt.isEmpty() || hasMore;
   }
 
   public void afterSplit() {
@@ -81,19 +89,40 @@ public final class AlertSweeper {
   }
 
   private void lookAndSend(Account account) {
-    if (AlertTimes.nextLookMs(account) <= term.time().nowMs() && looking.size() < MOST_COMMANDS) {
-      look(account);
+    if (needsALook(account) && toLookAt.size() < MOST_COMMANDS) {
+      toLookAt.add(account.slot());
     }
     send(account);
   }
 
-  /** It opens the next periods, so that even one without work is told as final. */
-  private void look(Account account) {
-    for (Limit limit : account.limitSet().live()) {
-      if (limit.hasAlerts()) {
-        term.periods().openCurrent(account, limit.id(), PeriodOpener.AHEAD_MS);
+  private boolean needsALook(Account account) {
+    return AlertTimes.nextLookMs(account) <= term.time().nowMs()
+        && !looking.contains(account.slot());
+  }
+
+  private void lookInTurn() {
+    while (!toLookAt.isEmpty() && term.time().isKnown() && !awaitsItsTurn) {
+      Position slot = toLookAt.getFirst();
+      Account account = accounts.inSlot(slot);
+      if (account == null || !term.pipeline().owns(account.first()) || !needsALook(account)) {
+        toLookAt.removeFirst();
+      } else if (term.node().tryChore()) {
+        toLookAt.removeFirst();
+        term.guard().runChoreOf(account.first(), () -> look(account));
+      } else {
+        awaitsItsTurn = true;
+        term.node().nextMillisecond(this::takeTurn);
       }
     }
+  }
+
+  private void takeTurn() {
+    awaitsItsTurn = false;
+    lookInTurn();
+  }
+
+  private void look(Account account) {
+    term.periods().openWatched(account);
     for (AlertWatch watch : account.alerts().watches()) {
       if (WatchChain.lacksItsNextPeriod(account, watch, term.time().nowMs())) {
         term.periods()

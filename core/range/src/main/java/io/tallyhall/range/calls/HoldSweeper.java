@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Logs the end of each expired hold. A backlog is worked off as fast as the log takes it. */
@@ -60,6 +61,7 @@ public final class HoldSweeper {
   private final LeaderContext node;
   private final Escrow escrow;
   private final Predicate<Position> isCommitting;
+  private final Consumer<Position> logDueChanges;
   private final Set<Position> expiring = new HashSet<>();
 
   /** Those of {@link #expiring} that visit many grants, by the workspace's hash. */
@@ -85,7 +87,7 @@ public final class HoldSweeper {
   private int claimedEnds;
 
   /** A hold whose commit or report is under way is left to it, since that may have come in time. */
-  public HoldSweeper(LeaderTerm term, Escrow escrow, Predicate<Position> isCommitting) {
+  public HoldSweeper(LeaderTerm term, Escrow escrow, Predicate<Position> isCommitting, Consumer<Position> logDueChanges) {
     pipeline = term.pipeline();
     guard = term.guard();
     overdue = term.overdue();
@@ -94,6 +96,7 @@ public final class HoldSweeper {
     node = term.node();
     this.escrow = escrow;
     this.isCommitting = isCommitting;
+    this.logDueChanges = logDueChanges;
   }
 
   public void sweep() {
@@ -140,6 +143,7 @@ public final class HoldSweeper {
     if (isCommitting.test(position) || escrow.isUndecided(position)) {
       skippedAny = true;
     } else {
+      logDueChanges.accept(position);
       submitEnd(requireNonNull(ledger.holds().terms(position)));
     }
   }

@@ -90,6 +90,12 @@ public interface LeaderContext {
   /** Whether a range that has started that much in this turn may start a call of that weight. */
   boolean tryStart(int startedInTurn, int weight);
 
+  /**
+   * Whether one more workspace may have work logged that no call waits for. All the lane's ranges
+   * share one pace, since every workspace may fall due in the same instant. If not, ask again in the {@link #nextMillisecond}.
+   */
+  boolean tryChore();
+
   /** A call has been refused because a range could not get to it in time. */
   void noteOverload();
 

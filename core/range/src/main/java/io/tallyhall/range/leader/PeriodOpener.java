@@ -10,6 +10,7 @@ import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.periods.NodeCalendar;
+import io.tallyhall.ledger.budget.Allotment;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +38,16 @@ public final class PeriodOpener {
     return "busy: the JDK of the range's leader lacks a time zone; it needs " + spec.timeZone();
   }
 
-  /** The current periods of all the limits on that cost. */
+  /** The current periods of all the limits on that cost, and those whose turn has come. */
   public @Nullable String openCurrent(Account account, Cost cost) {
     for (int limit : account.limitSet().limitsOn(cost)) {
       String refusal = openCurrent(account, limit, AHEAD_MS);
       if (refusal != null) {
         return refusal;
+      }
+      Allotment current = account.periods(limit).find(time.nowMs());
+      if (current != null && account.nextPeriodOpensAtMs(current.period()) <= time.nowMs() + AHEAD_MS) {
+        open(account, limit, current.period().endMs());
       }
     }
     return null;
@@ -54,6 +59,15 @@ public final class PeriodOpener {
     String refusal = open(account, limit, nowMs);
     open(account, limit, nowMs + aheadMs);
     return refusal;
+  }
+
+  /** Those of the limits with alerts, so that even a period without work is told as final. */
+  public void openWatched(Account account) {
+    for (Limit limit : account.limitSet().live()) {
+      if (limit.hasAlerts()) {
+        openCurrent(account, limit.id(), AHEAD_MS);
+      }
+    }
   }
 
   /** The periods from that instant until now, as far back as they can be read. */

@@ -9,11 +9,16 @@ import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.AlertTimes;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Op;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.range.leader.RangeAttempt;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Logs the changes whose time has come. A backlog is worked off as fast as the log takes it. */
+/** Logs the changes whose time has come. One that a call needs is logged at once, and the others at the lane's pace. */
 final class DueChanges {
   private static final int AT_ONCE = 256;
   private static final long RETRY_NANOS = 40_000_000;
@@ -31,6 +36,7 @@ final class DueChanges {
   private final Set<Position> putOff = new HashSet<>();
 
   private long retryAtNanos;
+  private boolean awaitsItsTurn;
 
   DueChanges(
       LeaderTerm term, WorkspaceProposer proposer, CreditProposer credits, WalletProposer wallets) {
@@ -45,15 +51,42 @@ final class DueChanges {
     return accounts.soonestDueMs() <= term.time().nowMs();
   }
 
-  /** Those of the workspaces that these calls are about go first, and so ahead of the calls. */
-  void logBefore(Position[] calls, int count) {
+  /** Those that these calls need go first, and so ahead of the calls. */
+  void logBefore(RangeAttempt[] calls, int count) {
     for (int i = 0; i < count; i++) {
-      for (Account account : accounts.sharingHash(calls[i])) {
-        if (account.dueAtMs() <= term.time().nowMs()) {
+      for (Account account : accounts.sharingHash(calls[i].position())) {
+        if (account.dueAtMs() <= term.time().nowMs() && !goesAhead(calls[i], account)) {
           log(account);
         }
       }
     }
+  }
+
+  /** For whatever else may wait for the changes of the workspace with that position. */
+  void logOf(Position position) {
+    if (!term.time().isKnown()) {
+      return;
+    }
+    for (Account account : accounts.sharingHash(position)) {
+      if (account.dueAtMs() <= term.time().nowMs()) {
+        log(account);
+      }
+    }
+  }
+
+  /** What the sizes alone pay for comes out the same before the wallets' events and after them. */
+  private boolean goesAhead(RangeAttempt call, Account account) {
+    long nowMs = term.time().nowMs();
+    if (!(call.request() instanceof Request.Decide request)
+        || !request.op().admits()
+        || !request.workspace().equals(account.name())
+        || !account.hasOnlyWalletsDue(nowMs)
+        || term.ledger().holds().hasOverdue(call.position(), nowMs)) {
+      return false;
+    }
+    Cost cost = account.limitSet().costOf(request.amounts());
+    Use use = request.op() == Op.RESERVE ? Use.HOLD : Use.CHARGE;
+    return cost != null && account.hasFree(use, account.limitSet().limitsOn(cost), cost, nowMs);
   }
 
   void sweep() {
@@ -67,10 +100,30 @@ final class DueChanges {
       accounts.scanDue(
           term.time().nowMs(),
           account -> {
+            if (!isUnderWay(account.slot()) && !term.node().tryChore()) {
+              sweepAgainShortly();
+              return false;
+            }
             log(account);
             return inFlight.size() < AT_ONCE && putOff.size() < mostPutOff;
           });
     }
+  }
+
+  private void sweepAgainShortly() {
+    if (!awaitsItsTurn) {
+      awaitsItsTurn = true;
+      term.node()
+          .nextMillisecond(
+              () -> {
+                awaitsItsTurn = false;
+                sweep();
+              });
+    }
+  }
+
+  private boolean isUnderWay(Position slot) {
+    return putOff.contains(slot) || inFlight.contains(slot);
   }
 
   private void log(Account account) {
@@ -90,6 +143,10 @@ final class DueChanges {
               new PurgeCommand(slot.firstOfWorkspace(), account.name()),
               outcome -> ended(slot, outcome == Outcome.Plain.DONE));
     } else {
+      if (account.hasOnlyWalletsDue(term.time().nowMs())) {
+        // The wallets' step then raises the alerts too, which spares them a turn of their own.
+        term.periods().openWatched(account);
+      }
       logEvents(account);
     }
   }

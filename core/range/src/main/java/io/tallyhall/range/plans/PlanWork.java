@@ -8,6 +8,7 @@ import io.tallyhall.ledger.command.StoredPlan;
 import io.tallyhall.ledger.state.Plans;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.RangeAttempt;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's parts for plans, for one term. */
@@ -64,15 +65,17 @@ public final class PlanWork {
   }
 
   /** Must come before those calls start. */
-  public void logDueBefore(Position[] calls, int count) {
+  public void logDueBefore(RangeAttempt[] calls, int count) {
     if (due.isAnyDue()) {
       due.logBefore(calls, count);
     }
   }
 
-  /** A claim may be waiting for credit to move. */
-  public void logDue() {
-    due.sweep();
+  /** For a claim or an expired hold at that position, which may wait for credit to move. */
+  public void logDueOf(Position position) {
+    if (due.isAnyDue()) {
+      due.logOf(position);
+    }
   }
 
   public void receive(Position to, byte[] message) {
