@@ -45,7 +45,25 @@ The first cure was to prove every backup that follows one without keys. That mis
 
 ## Measured
 
-MEASURED
+`bench/backup/continuous` ran on an otherwise empty VM of 32 cores, three times with the backup and three without, in turn. Three nodes took `hot-split.json`: 80,000 requests a second on one workspace and 20,000 on others.
+To shorten it, the run had 50 s, no earlier keys, the split into 32 at second 10, and a proof every 15 s.
+
+| | Without | With `--every 5` |
+|---|---|---|
+| The backup's greatest age | | 6.7, 8.2 and 8.7 s |
+| The hot workspace's p99 | 14.1, 15.4 and 14.2 ms | 12.5, 14.4 and 13.7 ms |
+| Its p99 in the median second, from second 25 | 11.7, 10.7 and 10.6 ms | 11.3, 12.6 and 12.0 ms |
+| Its p99 in the worst of those seconds | 20, 18 and 20 ms | 18, 23 and 18 ms |
+| CPU of the whole machine | 1,251, 1,156 and 1,186 s | 1,222, 1,256 and 1,234 s |
+
+A proof of 15 s of keys took 3 to 7 s, and rounds went on meanwhile. On ten cores, the same load with the backup overloaded the machine, and 3,829 requests stayed undecided. It was not run there without the backup.
+
+One run of `brief-slice.json` on 24 servers had about four times those requests, and the command shared four cores with a node. A round copied 130 ranges and 55 to 60 MB in about 3 s. The age peaked at 7.5 to 10.2 s in each round.
+The last round had not ended at 11.4 s, when the run did. Several servers were then losing half a core to their hosts, and the hot workspace's worst second was 2.7 s, with 47 calls undecided. That run cannot tell the backup's part in it. Four nodes' profiles show 1 to 2% of a core for exports, and more flushing and merging than without.
+
+`bench/backup/lose-cluster` ran once on a crowded machine. It split and merged the hot workspace, killed the node of `--url`, and then killed the rest and the command. Of 2,163,000 keys the last 5.8 s were lost, and all 501 bills equalled the sums of their keys.
+
+`BackupRoundsTest` runs 60 simulated hours with expiry, at a round every 20 minutes and a proof every hour. The files stay under two for each hour that any kept backup reaches back.
 
 ## What stands in the way
 
