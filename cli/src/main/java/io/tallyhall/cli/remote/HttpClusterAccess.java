@@ -47,12 +47,19 @@ final class HttpClusterAccess implements ClusterAccess {
   /** For the calls that a healthy node answers at once. */
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
 
+  /** How often a slow call's node is asked whether it lives, and how long a silent one is left alone. */
+  private static final long LOOK_AGAIN_MS = 2_000;
+
   private static final String INVENTORY = "/v1/admin/backup/inventory";
 
   private final Api api;
   private final Endpoints endpoints;
   private final String scheme;
   private final Map<String, String> urls = new ConcurrentHashMap<>();
+
+  /** By address, when a node last let a call time out. Only while it {@link #followsMembers}. */
+  private final Map<String, Long> silentAtMs = new ConcurrentHashMap<>();
+
   private final boolean withRemovedNodes;
   private boolean single;
   private boolean followsMembers;
@@ -287,9 +294,13 @@ final class HttpClusterAccess implements ClusterAccess {
   }
 
   private JsonNode send(String node, String url, Call call, Duration timeout) throws IOException {
+    Long silentMs = silentAtMs.get(url);
+    if (silentMs != null && millis() - silentMs < LOOK_AGAIN_MS) {
+      throw new Unavailable(node + " did not answer in time");
+    }
     CompletableFuture<AttemptResult> attempt = endpoints.attempt(url, call);
     try {
-      return switch (attempt.get(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+      return switch (await(attempt, url, timeout)) {
         case AttemptResult.Answered(JsonNode answer, boolean success) -> {
           if (!success) {
             Status status = Status.valueOf(answer.path("status").asText().toUpperCase(Locale.ROOT));
@@ -303,9 +314,31 @@ final class HttpClusterAccess implements ClusterAccess {
       };
     } catch (TimeoutException | ExecutionException _) {
       attempt.cancel(true);
+      if (followsMembers) {
+        silentAtMs.put(url, millis());
+      }
       throw new Unavailable(node + " did not answer in time");
     } catch (InterruptedException e) {
       throw Api.interrupted(e);
     }
+  }
+
+  /** A round cannot spare the whole timeout for a machine that has died under a slow call. */
+  private AttemptResult await(CompletableFuture<AttemptResult> attempt, String url, Duration timeout)
+      throws TimeoutException, ExecutionException, InterruptedException {
+    long deadlineMs = millis() + timeout.toMillis();
+    while (followsMembers && deadlineMs - millis() > SHORT_TIMEOUT.toMillis()) {
+      try {
+        return attempt.get(LOOK_AGAIN_MS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        var probe = endpoints.attempt(url, new Call(Call.Kind.READ, "POST", INVENTORY, Map.of(), Api.body()));
+        try {
+          probe.get(SHORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } finally {
+          probe.cancel(true);
+        }
+      }
+    }
+    return attempt.get(deadlineMs - millis(), TimeUnit.MILLISECONDS);
   }
 }
