@@ -68,6 +68,7 @@ The last round had not ended at 11.4 s, when the run did. Several servers were t
 ## What stands in the way
 
 - A round ends only when every range has been copied, so one range without a leader ages the whole backup. A salvage covers that case.
+- A planted bug that makes a round ignore pending claims was missed by 150 seeds, so nothing yet shows that the tests cover that case. A proof would add such keys, and report them.
 - Images are copied whole. Millions of holds or subjects set the length of a round.
 - Opening a range for export seals the node's table of recent keys, so each round leaves a few small files for the node to merge.
 - A proof rereads the current three hours on the nodes, and after a split it rereads that range's files in the folder. Neither has been timed with a full day of keys.

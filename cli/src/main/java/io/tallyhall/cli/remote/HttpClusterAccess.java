@@ -47,7 +47,10 @@ final class HttpClusterAccess implements ClusterAccess {
   /** For the calls that a healthy node answers at once. */
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
 
-  /** How often a slow call's node is asked whether it lives, and how long a silent one is left alone. */
+  /**
+   * How often a slow call's node is asked whether it lives, and how long a silent one is left
+   * alone.
+   */
   private static final long LOOK_AGAIN_MS = 2_000;
 
   private static final String INVENTORY = "/v1/admin/backup/inventory";
@@ -324,14 +327,17 @@ final class HttpClusterAccess implements ClusterAccess {
   }
 
   /** A round cannot spare the whole timeout for a machine that has died under a slow call. */
-  private AttemptResult await(CompletableFuture<AttemptResult> attempt, String url, Duration timeout)
+  private AttemptResult await(
+      CompletableFuture<AttemptResult> attempt, String url, Duration timeout)
       throws TimeoutException, ExecutionException, InterruptedException {
     long deadlineMs = millis() + timeout.toMillis();
     while (followsMembers && deadlineMs - millis() > SHORT_TIMEOUT.toMillis()) {
       try {
         return attempt.get(LOOK_AGAIN_MS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
-        var probe = endpoints.attempt(url, new Call(Call.Kind.READ, "POST", INVENTORY, Map.of(), Api.body()));
+        var probe =
+            endpoints.attempt(
+                url, new Call(Call.Kind.READ, "POST", INVENTORY, Map.of(), Api.body()));
         try {
           probe.get(SHORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } finally {

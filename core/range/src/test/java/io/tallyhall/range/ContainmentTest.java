@@ -186,7 +186,8 @@ class ContainmentTest {
           return false;
         };
 
-    term.guard().runChore(new HoldSweeper(term, new Escrow(term), throwsOnTheFirst, _ -> {})::sweep);
+    term.guard()
+        .runChore(new HoldSweeper(term, new Escrow(term), throwsOnTheFirst, _ -> {})::sweep);
     rig.settle();
 
     assertThat(term.ledger().holds().size()).isOne();

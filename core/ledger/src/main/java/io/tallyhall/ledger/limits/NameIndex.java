@@ -67,7 +67,9 @@ final class NameIndex {
 
   /** Likewise for those with that one's name and meter. */
   int[] akinTo(Limit wanted, List<Limit> limits) {
-    if (wanted.id() < ids.length && !withKin.get(wanted.id()) && areAkin(wanted, limits.get(wanted.id()))) {
+    if (wanted.id() < ids.length
+        && !withKin.get(wanted.id())
+        && areAkin(wanted, limits.get(wanted.id()))) {
       return new int[] {wanted.id()};
     }
     return matching(
@@ -100,7 +102,9 @@ final class NameIndex {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof NameIndex that && Arrays.equals(ids, that.ids) && withKin.equals(that.withKin);
+    return other instanceof NameIndex that
+        && Arrays.equals(ids, that.ids)
+        && withKin.equals(that.withKin);
   }
 
   @Override

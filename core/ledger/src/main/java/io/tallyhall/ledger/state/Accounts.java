@@ -110,7 +110,10 @@ public final class Accounts implements LedgerPart<Accounts> {
     return alertsDue.soonestMs();
   }
 
-  /** Visits those whose alerts need their leader at any time, from where the last visitor returned false. */
+  /**
+   * Visits those whose alerts need their leader at any time, from where the last visitor returned
+   * false.
+   */
   public void scanAlertsUnderWay(Predicate<Account> visitor) {
     alertsDue.scanOnward(0, slot -> visitor.test(get(slot, (int) slot.keyLow())));
   }

@@ -57,7 +57,10 @@ final class DueAccounts {
     }
   }
 
-  /** Visits the slots that are due within those times, the earliest first, while the visitor returns true. */
+  /**
+   * Visits the slots that are due within those times, the earliest first, while the visitor returns
+   * true.
+   */
   void scan(long fromMs, long timeMs, Predicate<Position> visitor) {
     for (Due due : byTime.tailSet(new Due(fromMs, Position.MIN))) {
       if (due.atMs > timeMs || !visitor.test(due.slot)) {

@@ -87,7 +87,11 @@ public final class HoldSweeper {
   private int claimedEnds;
 
   /** A hold whose commit or report is under way is left to it, since that may have come in time. */
-  public HoldSweeper(LeaderTerm term, Escrow escrow, Predicate<Position> isCommitting, Consumer<Position> logDueChanges) {
+  public HoldSweeper(
+      LeaderTerm term,
+      Escrow escrow,
+      Predicate<Position> isCommitting,
+      Consumer<Position> logDueChanges) {
     pipeline = term.pipeline();
     guard = term.guard();
     overdue = term.overdue();

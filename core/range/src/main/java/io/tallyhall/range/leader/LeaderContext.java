@@ -92,7 +92,8 @@ public interface LeaderContext {
 
   /**
    * Whether one more workspace may have work logged that no call waits for. All the lane's ranges
-   * share one pace, since every workspace may fall due in the same instant. If not, ask again in the {@link #nextMillisecond}.
+   * share one pace, since every workspace may fall due in the same instant. If not, ask again in
+   * the {@link #nextMillisecond}.
    */
   boolean tryChore();
 

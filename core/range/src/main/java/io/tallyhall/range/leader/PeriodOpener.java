@@ -4,13 +4,13 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.periods.NodeCalendar;
-import io.tallyhall.ledger.budget.Allotment;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ public final class PeriodOpener {
         return refusal;
       }
       Allotment current = account.periods(limit).find(time.nowMs());
-      if (current != null && account.nextPeriodOpensAtMs(current.period()) <= time.nowMs() + AHEAD_MS) {
+      if (current != null
+          && account.nextPeriodOpensAtMs(current.period()) <= time.nowMs() + AHEAD_MS) {
         open(account, limit, current.period().endMs());
       }
     }

@@ -1,24 +1,27 @@
 package io.tallyhall.range.plans;
 
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.command.PurgeCommand;
 import io.tallyhall.ledger.command.WorkspaceCommand;
+import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.AlertTimes;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
-import io.tallyhall.api.Request;
-import io.tallyhall.api.Op;
-import io.tallyhall.ledger.limits.Cost;
-import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.range.leader.RangeAttempt;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Logs the changes whose time has come. One that a call needs is logged at once, and the others at the lane's pace. */
+/**
+ * Logs the changes whose time has come. One that a call needs is logged at once, and the others at
+ * the lane's pace.
+ */
 final class DueChanges {
   private static final int AT_ONCE = 256;
   private static final long RETRY_NANOS = 40_000_000;
