@@ -11,6 +11,7 @@ import io.tallyhall.server.http.HttpWarmUp;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.net.Beat;
 import io.tallyhall.server.runtime.BackgroundThreads;
+import io.tallyhall.server.runtime.DecisionCore;
 import io.tallyhall.server.runtime.DiskCore;
 import io.tallyhall.server.runtime.Halt;
 import io.tallyhall.server.runtime.HeapTarget;
@@ -242,6 +243,7 @@ final class NodeCommand implements Callable<Integer> {
     Server server = Server.start(settings, warmUp);
     heap.startedServing(server::syncsPerLane);
     DiskCore.avoidFromNowOn();
+    DecisionCore.keepFromNowOn();
     warmUp.firstRound().thenRun(BackgroundThreads::giveWayFromNowOn);
     ClassArchive.ofLauncher()
         .ifPresent(archive -> warmUp.whenThereIsRoom(archive::prepareInBackground));

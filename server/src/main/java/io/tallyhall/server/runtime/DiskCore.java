@@ -27,7 +27,7 @@ public final class DiskCore {
   private static final long LOOK_EVERY_MILLIS = 500;
 
   /** With fewer, a core is too much to give up. */
-  private static final int LEAST_CORES = 8;
+  static final int LEAST_CORES = 8;
 
   private static final int NONE = -1;
 

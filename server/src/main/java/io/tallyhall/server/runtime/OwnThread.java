@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 record OwnThread(int id) {
   static final Path FOLDER = Path.of("/proc/self/task");
 
+  /** Whichever thread uses it, except in {@link #isNamed}. */
+  static final OwnThread CALLING = new OwnThread(0);
+
   private static final int PRIO_PROCESS = 0;
 
   /** Enough for the 8,192 cores that Linux can be built for. */

@@ -43,7 +43,7 @@ class BeatTest {
     beat = beat(Beat.AUTOMATIC, 32);
     assertThat(gapAt(20)).isBetween(150_000L, 200_000L);
     beat = beat(Beat.AUTOMATIC, 1);
-    assertThat(gapAt(20)).isEqualTo(2_000_000);
+    assertThat(gapAt(20)).isEqualTo(1_000_000);
   }
 
   @Test
@@ -98,7 +98,7 @@ class BeatTest {
     beat.machineUsed(0.7);
     decisionShare = 0.8;
     ioShare = 0.9;
-    assertThat(gapAt(20)).isEqualTo(2_000_000);
+    assertThat(gapAt(20)).isEqualTo(1_000_000);
 
     singleCalls = true;
     for (int i = 0; i < 5; i++) {
@@ -107,7 +107,7 @@ class BeatTest {
     assertThat(gapAt(20)).isZero();
 
     beat.machineUsed(0.9);
-    assertThat(gapAt(20)).isBetween(150_000L, 1_000_000L);
+    assertThat(gapAt(20)).isBetween(150_000L, 990_000L);
   }
 
   @Test

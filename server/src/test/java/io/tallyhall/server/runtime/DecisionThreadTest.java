@@ -87,7 +87,7 @@ class DecisionThreadTest {
     Runnable request =
         () -> {
           events.add("request");
-          thread.afterTurn(() -> events.add("answer"));
+          thread.handOverSoon(() -> events.add("answer"));
         };
     thread.submit(new DecisionThread.Batch(1, request));
     thread.execute(() -> events.add("callback"));
@@ -111,7 +111,7 @@ class DecisionThreadTest {
         new Recorded(true) {
           @Override
           public long turn() {
-            thread.afterTurn(() -> events.add("answer"));
+            thread.handOverSoon(() -> events.add("answer"));
             return super.turn();
           }
         });

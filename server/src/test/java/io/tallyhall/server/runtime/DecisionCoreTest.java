@@ -1,0 +1,55 @@
+package io.tallyhall.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class DecisionCoreTest {
+  @Test
+  void onlyTheDecisionThreadStaysOnTheCoreAndItComesBack() throws Exception {
+    BitSet all = OwnThread.first().cores();
+    assumeTrue(all.cardinality() > 1);
+    int quiet = all.nextSetBit(0);
+    var core = new DecisionCore();
+    try (ExecutorService decision = named("decision");
+        ExecutorService other = named("decision-2")) {
+      OwnThread deciding = started(decision);
+      core.keepTo(quiet);
+      assertThat(deciding.cores().stream()).containsExactly(quiet);
+
+      var workersCores = new CompletableFuture<BitSet>();
+      Runnable worker = () -> workersCores.complete(OwnThread.CALLING.cores());
+      decision.execute(() -> Thread.ofPlatform().start(DecisionCore.onAnyCore(worker)));
+      assertThat(workersCores.get()).isEqualTo(all);
+
+      OwnThread heir = decision.submit(() -> started(other)).get();
+      assertThat(heir.cores().stream()).containsExactly(quiet);
+      core.keepTo(quiet);
+      assertThat(heir.cores()).isEqualTo(all);
+
+      core.keepTo(QuietCore.NONE);
+      assertThat(deciding.cores()).isEqualTo(all);
+    } finally {
+      core.keepTo(QuietCore.NONE);
+    }
+  }
+
+  private static ExecutorService named(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
+  }
+
+  private static OwnThread started(ExecutorService thread) throws Exception {
+    return OwnThread.at(
+        thread.submit(() -> Files.readSymbolicLink(Path.of("/proc/thread-self"))).get());
+  }
+}
