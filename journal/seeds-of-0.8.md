@@ -123,3 +123,34 @@ Seed 30 is the other half of 8040313, whose fix covered only a replica that reco
 A throwaway change of the simulation planted the fault only in a range whose neighbour was sealed for it. With the fix for seed 3, 150 seeds from 910,000,000 passed, and the fault struck in 12.
 In all ten that stopped every replica the neighbour stayed sealed, presumably because the fault met the merge itself. So those seeds tried that wait, and only the named test shows the call-off.
 The simulation still excuses any range that is sealed for a stopped one, and so would not notice if the call-off broke.
+
+## The hunt on `feb768a37`
+
+Seven of the first 2,000 seeds from 930,000,000 failed. None lost a charge or gave a wrong answer. All but the last pass on that build with their changes.
+
+| Seeds | What happened | Change |
+|---|---|---|
+| 930000062, 930000821 | A split workspace never got the `first_denial` alert of a period | [A census that missed a denial does not end the watch](#a-denial-fell-between-two-answers) |
+| 930000027, 930000289 | A rebooted node never became ready beside a stopped range and a lost node. The wrong clock in the step's name played no part | [That wait no longer holds the node up](#a-stopped-range-kept-a-node-unready) |
+| 930001188 | A copy of a folder seemed to have displaced its original. In fact a retirement from the round before had switched the original off 0.35 s before the copy started, and such a copy may move in | The simulation lets a retirement end before it copies folders. The check is unchanged |
+| 930001663 | The one survivor of a salvage ran a disk from before an adoption. That is another cluster's node, so the command rightly got no answer from it | The survivor that the simulation spares is one of this cluster |
+| 930001205 | Beside a dead node and one 2.8 s away, a split workspace answered no read for about two minutes. Its censuses took 9 to 12 s each, and its wallet needed ten of them to pass its overdue holds and periods. Given more time, the seed passes | None. It is the [open bug](bugs/far-node-slows-split-grants.md) |
+
+### A denial fell between two answers
+
+Home counts the denial of a claim, while the claim's holder counts it as an open hold until it has copied the verdict. A census asks both, but not at one instant.
+Home answered before it judged the claim, and the holder after the copy. The sum had neither the denial nor the hold, so the period was told as final and its watch was dropped.
+Usage cannot go missing that way, since the holder counts it.
+
+Such a census now closes no period for alerts, and the next one has the denial. Putting home's present denials into the older sum would also have told it, but with the stage of work from before the denial.
+`LateDenialAlertTest` fails without the change.
+
+### A stopped range kept a node unready
+
+A rebooted replica has to hear from every member. If one is lost, the leader removes it, which ends the wait. A stopped leader removes nobody, and `status` advises no `vouch` for a range that needs a mended release.
+So one range's bug kept a whole node out of service. In 930000027 the replica's disk was damaged as well.
+
+A stopped leader now tells the voters that do not count that it has stopped, and such a wait is left out of readiness. The replica still neither votes nor counts.
+Going by the replica's own stop would have needed no message, but it fails on the first node of the upgrade that mends the bug.
+The two seeds were replayed with the message held back until their last step, so that they reached the same state.
+`StoppedReplicaTest.aNodeThatRebootsBesideALostOneBecomesReadyWhileItsRangeIsStopped` fails without the change.

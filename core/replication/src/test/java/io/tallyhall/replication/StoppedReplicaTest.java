@@ -75,6 +75,28 @@ class StoppedReplicaTest {
     }
   }
 
+  /** The stopped leader cannot remove the lost node, which would end the wait. */
+  @Test
+  void aNodeThatRebootsBesideALostOneBecomesReadyWhileItsRangeIsStopped() {
+    cluster.add(1, 20);
+    for (long id : List.of(4L, 5L)) {
+      cluster.lead(RANGE, host -> host.addLearner(RANGE, id));
+      cluster.lead(RANGE, host -> host.promote(RANGE, id));
+    }
+    cluster.run(1_000);
+    cluster.nodes.forEach(node -> node.poison = key -> key == POISON);
+    poisonAll(POISON);
+    cluster.run(3_000);
+
+    cluster.node(5).cutPower();
+    TestNode rebooted = cluster.node(4);
+    rebooted.cutPower();
+    rebooted.start();
+
+    cluster.await("it is ready", () -> rebooted.host().isCaughtUp());
+    assertThat(rebooted.view(RANGE).unheard()).containsExactly(5L);
+  }
+
   /** A replica that resumes has nothing to recover, but must still catch up with its leader. */
   @Test
   void aNodeWhoseStoppedReplicaWasLeftBehindBecomesReadyAfterAKill() {

@@ -119,8 +119,11 @@ final class Backups {
     }
   }
 
+  /** A disk from before an adoption has another cluster's data. */
   private List<Machine> machinesWithData() {
-    return cluster.machinesInService().stream().filter(m -> !m.replicas().isEmpty()).toList();
+    return cluster.machinesInService().stream()
+        .filter(machine -> !machine.replicas().isEmpty() && !cluster.hasLeftBehind(machine))
+        .toList();
   }
 
   /** Later ones are likelier to be chosen, since they rest on more runs. */

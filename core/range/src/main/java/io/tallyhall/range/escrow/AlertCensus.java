@@ -68,8 +68,9 @@ final class AlertCensus {
     List<AlertCommand.Count> counts = new ArrayList<>();
     for (Census.Total total : census.totals()) {
       if (watched.contains(total.budget()) && !total.awaitsRepayment()) {
-        counts.add(
-            new AlertCommand.Count(total.budget(), total.sum(), census.closes(account, total)));
+        boolean closed =
+            census.closes(account, total) && round.hasEveryDenialOfHome(account, total.budget());
+        counts.add(new AlertCommand.Count(total.budget(), total.sum(), closed));
       }
     }
     gapNanos =

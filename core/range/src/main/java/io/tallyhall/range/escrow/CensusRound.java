@@ -159,6 +159,16 @@ final class CensusRound {
     return new Census(earliestMs, latestMs, Math.min(earliestMs, firstEndMs - 1), totals);
   }
 
+  /**
+   * A claim's denial is counted at home, which may have answered before it judged the claim, while
+   * the claim's holder answered after.
+   */
+  boolean hasEveryDenialOfHome(Account account, Budget budget) {
+    return tiling.getFirst().statuses().stream()
+        .filter(status -> status.budget().equals(budget))
+        .allMatch(status -> status.counters().denials().equals(account.peek(budget).denials()));
+  }
+
   private Census.Total total(Account account, Budget budget, BudgetCounters sum) {
     Allotment pool = account.peek(budget);
     long overage = Math.min(sum.overage(), Rules.MAX_AMOUNT);

@@ -510,7 +510,7 @@ public final class ReplicaHost {
   /**
    * Every replica here has recovered, met a leader, applied its commits and had all its records
    * since the node started. Until then, a learner or an empty one may be a voter that does not know
-   * it.
+   * it. A wait that only a mended release can end does not count.
    */
   public boolean isCaughtUp() {
     return ticksToHearLeaders == 0 && unsettled().findAny().isEmpty();
@@ -523,7 +523,8 @@ public final class ReplicaHost {
 
   private Stream<LocalReplica> unsettled() {
     return maintenance.tended().stream()
-        .filter(replica -> !replica.isOnlyAskedAbout() && !maintenance.hasSettled(replica));
+        .filter(replica -> !replica.isOnlyAskedAbout() && !maintenance.hasSettled(replica))
+        .filter(replica -> !StoppedReplicas.isKeptRecovering(replica));
   }
 
   public KnownLives lives() {

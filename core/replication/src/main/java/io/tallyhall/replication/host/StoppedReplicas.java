@@ -1,6 +1,7 @@
 package io.tallyhall.replication.host;
 
 import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.RecoveryWait;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.ReplicaRegistry;
@@ -19,7 +20,7 @@ final class StoppedReplicas {
   /** Time for a follower to learn of the commit, to stop too, and to say so. */
   private static final int ROUNDS_BEFORE_RESIGNING = 3;
 
-  /** The number in a request for a snapshot that says why. Earlier releases ignore it. */
+  /** The number in a request for a snapshot that says why. From a leader it asks for none. */
   private static final long STOPPED = 1;
 
   private final HostContext host;
@@ -37,8 +38,7 @@ final class StoppedReplicas {
       long group = replica.group();
       long leader = replica.raft().leader();
       if (leader != host.self() && leader != Raft.NOBODY) {
-        new SnapshotMessage(SnapshotMessage.Kind.WANTED, group, 0, STOPPED, SnapshotMessage.NOTHING)
-            .send(host.peers(), leader);
+        tellOfStop(group, leader);
       } else if (leader == host.self() && hasAnAbleVoter(replica)) {
         int now = roundsBesideAnAbleVoter.getOrDefault(group, 0) + 1;
         if (now < ROUNDS_BEFORE_RESIGNING) {
@@ -46,6 +46,10 @@ final class StoppedReplicas {
         } else {
           replica.drive().resign();
         }
+      } else if (leader == host.self() && host.peers().allReadFormat8()) {
+        replica.raft().membership().voters().stream()
+            .filter(voter -> voter != leader && !replica.raft().isCaughtUp(voter))
+            .forEach(voter -> tellOfStop(group, voter));
       }
     }
     roundsBesideAnAbleVoter = rounds;
@@ -58,7 +62,23 @@ final class StoppedReplicas {
       return true;
     }
     replica.hearOfStop(from);
-    return !replica.isStopped();
+    return !replica.isStopped() && replica.raft().leader() == host.self();
+  }
+
+  /**
+   * Whether the replica waits to hear from a member that its leader cannot remove, since the range
+   * has stopped. If that member is lost, only a mended release ends the wait.
+   */
+  static boolean isKeptRecovering(LocalReplica replica) {
+    RecoveryWait wait = replica.raft().recoveryWait();
+    return wait != null
+        && wait.reason() == RecoveryWait.Reason.UNHEARD_VOTERS
+        && replica.isStoppedOn(replica.raft().leader());
+  }
+
+  private void tellOfStop(long group, long node) {
+    new SnapshotMessage(SnapshotMessage.Kind.WANTED, group, 0, STOPPED, SnapshotMessage.NOTHING)
+        .send(host.peers(), node);
   }
 
   private boolean hasAnAbleVoter(LocalReplica leader) {

@@ -52,14 +52,15 @@ final class FolderCopies {
   /** Says whether it ran one. {@code load} sends requests for that many nanoseconds. */
   boolean runOneOf(List<Fault> faults, Machine victim, LongConsumer load) {
     startLoad = load;
+    // The copy of a machine that is switched off meanwhile would be one more old disk.
+    boolean mayCopy =
+        faults.contains(Fault.COPIED_FOLDERS)
+            && world.runUntil(() -> !operator.isRetiring(), LONG_WAIT);
     running = cluster.machinesInService();
     if (!cluster.isReady()) {
       return false;
     }
-    boolean copies =
-        faults.contains(Fault.COPIED_FOLDERS)
-            && running.size() >= cluster.replicas()
-            && running.contains(victim);
+    boolean copies = mayCopy && running.size() >= cluster.replicas() && running.contains(victim);
     if (faults.contains(Fault.JOIN) && cluster.isSingle()) {
       applyToASingleCluster();
     } else if (copies && random.chance(CHANCE)) {

@@ -97,6 +97,11 @@ final class SimulatedOperator {
     }
   }
 
+  /** A retirement goes on after the faults are healed, until its machine is drained. */
+  boolean isRetiring() {
+    return retiring != null && !retiring.isRetired();
+  }
+
   void inspect() {
     ask(
         random.pick(
