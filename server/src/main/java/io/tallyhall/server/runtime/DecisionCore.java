@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a small machine's one decision thread on a {@link QuietCore} while there is one. Every call
+ * Gives a small machine's one decision thread a {@link QuietCore} to itself while there is one. Every call
  * waits for that thread three times, and it falls behind on a core that serves interrupts. A larger
  * machine has {@link DiskCore} instead. See journal/call-trace.md.
  */
@@ -24,12 +24,12 @@ public final class DecisionCore {
   private static final int LEAST_CORES = 4;
 
   /** The decision thread's last core, which the threads that it started there have inherited. */
-  private static volatile @Nullable BitSet lastCore;
+  private static volatile int lastTaken = QuietCore.NONE;
 
   private final BitSet allCores = OwnThread.first().cores();
   private final QuietCore quiet = new QuietCore(allCores);
   private NewThreads threads = new NewThreads();
-  private BitSet decisionCores = allCores;
+  private int taken = QuietCore.NONE;
 
   /** Systems other than Linux are left alone. */
   @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the process does.
@@ -44,11 +44,11 @@ public final class DecisionCore {
   }
 
   /** For a thread that the decision thread starts, and that must not wait for the next look. */
-  static Runnable onAnyCore(Runnable body) {
+  static Runnable onOtherCores(Runnable body) {
     return () -> {
-      BitSet inherited = lastCore;
-      if (inherited != null && OwnThread.CALLING.cores().equals(inherited)) {
-        OwnThread.CALLING.keepTo(OwnThread.first().cores());
+      int core = lastTaken;
+      if (core != QuietCore.NONE && OwnThread.CALLING.cores().equals(only(core))) {
+        OwnThread.CALLING.keepTo(allBut(core));
       }
       body.run();
     };
@@ -61,7 +61,7 @@ public final class DecisionCore {
               Files.readString(INTERRUPTS),
               Files.readString(MachineTimes.STAT),
               Files.readString(OWN_STAT));
-      boolean isNews = core != QuietCore.NONE && decisionCores.equals(allCores);
+      boolean isNews = core != QuietCore.NONE && core != taken;
       keepTo(isNews && hasSeveralLanes() ? QuietCore.NONE : core);
     } catch (IOException outOfFiles) {
       // The last choice stands.
@@ -72,25 +72,36 @@ public final class DecisionCore {
     return OwnThread.all().stream().filter(thread -> thread.isNamed(DECISION)).count() > 1;
   }
 
-  /** A decision thread whose cores somebody else has chosen keeps them. */
+  /** A thread whose cores somebody else has chosen keeps them. So does the first, which sleeps. */
   void keepTo(int core) {
-    BitSet former = decisionCores;
-    decisionCores = allCores;
-    if (core != QuietCore.NONE) {
-      decisionCores = new BitSet();
-      decisionCores.set(core);
-      lastCore = decisionCores;
-    }
-    if (!decisionCores.equals(former)) {
+    if (core != taken) {
+      taken = core;
       threads = new NewThreads();
-    } else if (lastCore == null) {
+    }
+    if (core != QuietCore.NONE) {
+      lastTaken = core;
+    } else if (lastTaken == QuietCore.NONE) {
       return;
     }
+    BitSet own = only(lastTaken);
+    BitSet others = allBut(lastTaken);
     for (OwnThread thread : threads.look()) {
-      BitSet cores = thread.cores();
-      if (cores.equals(lastCore) || cores.equals(allCores)) {
-        thread.keepTo(thread.isNamed(DECISION) ? decisionCores : allCores);
+      if (List.of(allCores, own, others).contains(thread.cores())
+          && !thread.equals(OwnThread.first())) {
+        thread.keepTo(core == QuietCore.NONE ? allCores : thread.isNamed(DECISION) ? own : others);
       }
     }
+  }
+
+  private static BitSet only(int core) {
+    BitSet cores = new BitSet();
+    cores.set(core);
+    return cores;
+  }
+
+  private static BitSet allBut(int core) {
+    BitSet cores = OwnThread.first().cores();
+    cores.clear(core);
+    return cores;
   }
 }

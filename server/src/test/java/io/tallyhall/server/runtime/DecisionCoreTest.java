@@ -16,10 +16,12 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class DecisionCoreTest {
   @Test
-  void onlyTheDecisionThreadStaysOnTheCoreAndItComesBack() throws Exception {
+  void theDecisionThreadHasTheCoreToItselfUntilItIsGivenUp() throws Exception {
     BitSet all = OwnThread.first().cores();
     assumeTrue(all.cardinality() > 1);
     int quiet = all.nextSetBit(0);
+    BitSet others = (BitSet) all.clone();
+    others.clear(quiet);
     var core = new DecisionCore();
     try (ExecutorService decision = named("decision");
         ExecutorService other = named("decision-2")) {
@@ -29,16 +31,17 @@ class DecisionCoreTest {
 
       var workersCores = new CompletableFuture<BitSet>();
       Runnable worker = () -> workersCores.complete(OwnThread.CALLING.cores());
-      decision.execute(() -> Thread.ofPlatform().start(DecisionCore.onAnyCore(worker)));
-      assertThat(workersCores.get()).isEqualTo(all);
+      decision.execute(() -> Thread.ofPlatform().start(DecisionCore.onOtherCores(worker)));
+      assertThat(workersCores.get()).isEqualTo(others);
 
       OwnThread heir = decision.submit(() -> started(other)).get();
       assertThat(heir.cores().stream()).containsExactly(quiet);
       core.keepTo(quiet);
-      assertThat(heir.cores()).isEqualTo(all);
+      assertThat(heir.cores()).isEqualTo(others);
 
       core.keepTo(QuietCore.NONE);
       assertThat(deciding.cores()).isEqualTo(all);
+      assertThat(heir.cores()).isEqualTo(all);
     } finally {
       core.keepTo(QuietCore.NONE);
     }
