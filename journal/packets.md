@@ -42,7 +42,7 @@ In the last row that is 9% of all the packets between callers and the node.
 ## Not built
 
 The third rule applies only if the read empties the socket. Peeking at a second request, and taking it only after the first answer, should save up to another 9%.
-It needs two or three more system calls for such a request, and a call that Netty lacks. Holding the second request in the client saves two packets, but makes a quarter of the calls wait for another's answer.
+It needs two or three more system calls for such a request, and a call that Netty lacks. Holding the second request in the client saves two packets, but makes a quarter of the calls wait for another's answer. A simpler form was [built later](call-trace.md#quiet-reads).
 
 ## The hot leader's extra frames
 

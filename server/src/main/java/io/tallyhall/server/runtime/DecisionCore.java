@@ -10,9 +10,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /**
- * Gives a small machine's one decision thread a {@link QuietCore} to itself while there is one. Every call
- * waits for that thread three times, and it falls behind on a core that serves interrupts. A larger
- * machine has {@link DiskCore} instead. See journal/call-trace.md.
+ * Gives a small machine's one decision thread a {@link QuietCore} to itself while there is one.
+ * Every call waits for that thread three times, and it falls behind on a core that serves
+ * interrupts. A larger machine has {@link DiskCore} instead. See journal/call-trace.md.
  */
 public final class DecisionCore {
   private static final Path INTERRUPTS = Path.of("/proc/interrupts");
