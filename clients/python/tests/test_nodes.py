@@ -49,35 +49,33 @@ def test_a_node_is_left_for_refusals_only_once_they_match_its_decisions(
     assert nodes.current != nodes.own
 
 
+@pytest.mark.parametrize("op", ["charge", "reserve"])
 def test_a_request_outlives_a_short_timeout_until_its_node_falls_silent(
-    monkeypatch: pytest.MonkeyPatch,
+    monkeypatch: pytest.MonkeyPatch, op: str
 ) -> None:
-    batcher = Batcher(nodes := Nodes(URLS))
+    batcher = Batcher(nodes := Nodes(URLS), 0.1)
 
     def charge_at(now: float) -> tuple[Future[Answer], batch.Batch | None]:
         monkeypatch.setattr("time.monotonic", lambda: now)
         batcher.take()
-        call = Call("charge", "POST", (), {"workspace": "w", "key": "k"})
+        call = Call(op, "POST", (), {"workspace": "w", "key": "k"})
         attempt = entry.Attempt(call, "{}", {}, now + 0.09, now + 0.1, False)
         attempt.waiter = answer = Future[Answer]()
         batcher.add(attempt)
         return answer, batcher.take()
 
-    monkeypatch.setattr("time.monotonic", lambda: 100.0)
-    nodes.answered(nodes.own, "allowed")
     first, kept = charge_at(100)
     assert kept
     assert kept.timeout > 2
     assert batcher.wake_at() <= 100.1
 
-    _, joined = charge_at(100.2)
+    _, resent = charge_at(100.2)
     assert first.result(0).status == "unknown"
-    assert joined is None
+    assert (resent is None) == (op == "charge")
 
     _, moved = charge_at(100.6)
     assert moved
     assert moved.node != nodes.own
-    assert moved.timeout < 0.11
 
 
 def test_a_node_that_decides_nothing_is_left_even_for_a_silent_one() -> None:

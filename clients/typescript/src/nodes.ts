@@ -5,8 +5,8 @@ const URL_PARTS = /^(https?:\/\/)(?:([^/?#]*)@)?([^@]+)$/;
 const SILENT_MS = 30_000;
 /** A node that has decided a call this lately is working, whatever else it refuses. */
 const WORKING_MS = 1_000;
-/** One that has decided a call this lately is not silent, however short a caller's timeout. */
-const LEAST_SILENCE_MS = 500;
+/** No shorter wait shows that a node is silent, however short a caller's timeout. */
+export const LEAST_SILENCE_MS = 500;
 /** How many refusals in a row a node's earlier decisions can make up for. */
 const MOST_CREDIT = 100;
 /** Requests that were sent before a node fell silent may still wait there for this long. */
@@ -67,7 +67,7 @@ export class Nodes {
     if (answer.ticket !== undefined || !isUndecided(answer)) {
       this.#decidedAt.set(url, performance.now());
       this.#credit.set(url, Math.min(credit + 1, MOST_CREDIT));
-    } else if (!this.isWorking(url)) {
+    } else if (msSince(this.#decidedAt.get(url)) > WORKING_MS) {
       this.#leave(url, true);
     } else if (answer.status !== "moving") {
       this.#credit.set(url, Math.max(credit - 1, 0));
@@ -75,10 +75,6 @@ export class Nodes {
         this.#leave(url, false);
       }
     }
-  }
-
-  isWorking(url: string): boolean {
-    return msSince(this.#decidedAt.get(url)) <= WORKING_MS;
   }
 
   /** False if it went on deciding other calls through that wait: only a workspace is slow. */

@@ -34,31 +34,31 @@ test("a node is left for refusals only once they match its decisions", (t) => {
   assert.notEqual(nodes.current, nodes.own);
 });
 
-test("a request outlives a short timeout, until its node falls silent", async (t) => {
-  let now = 100_000;
-  t.mock.method(performance, "now", () => now);
-  t.mock.timers.enable({ apis: ["setTimeout"] });
-  const [nodes, sent, heard] = [new Nodes(URLS), [], []];
-  const exchange = (request) => new Promise(() => sent.push(request));
-  const batcher = new Batcher(nodes, { exchange, headers: {}, logins: new Map() });
-  const call = { op: "charge", method: "POST", body: { workspace: "w", key: "k" } };
-  const chargeAfter = async (ms) => {
-    now += ms;
-    t.mock.timers.tick(ms);
-    const times = { sendBy: now + 90, deadline: now + 100, timeouts: 0 };
-    batcher.add({ call, content: "{}", ...times, end: ({ status }) => heard.push(status) });
-    await new Promise(setImmediate);
-  };
+for (const [op, timeouts] of Object.entries({ charge: [2_250], reserve: [2_250, 2_250] })) {
+  test(`a ${op} outlives a short timeout, until its node falls silent`, async (t) => {
+    let now = 100_000;
+    t.mock.method(performance, "now", () => now);
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    const [nodes, sent, heard] = [new Nodes(URLS), [], []];
+    const exchange = (request) => new Promise(() => sent.push(request));
+    const batcher = new Batcher(nodes, { exchange, headers: {}, logins: new Map() }, 100);
+    const call = { op, method: "POST", body: { workspace: "w", key: "k" } };
+    const chargeAfter = async (ms) => {
+      now += ms;
+      t.mock.timers.tick(ms);
+      const times = { sendBy: now + 90, deadline: now + 100, timeouts: 0 };
+      batcher.add({ call, content: "{}", ...times, end: ({ status }) => heard.push(status) });
+      await new Promise(setImmediate);
+    };
 
-  nodes.answered(nodes.own, { status: "allowed" });
-  await chargeAfter(0);
-  await chargeAfter(200);
-  assert.deepEqual([heard, sent.map(({ timeoutMs }) => timeoutMs)], [["unknown"], [2_250]]);
+    await chargeAfter(0);
+    await chargeAfter(200);
+    assert.deepEqual([heard, sent.map(({ timeoutMs }) => timeoutMs)], [["unknown"], timeouts]);
 
-  await chargeAfter(400);
-  assert.equal(sent[1].timeoutMs, 100);
-  assert.ok(!sent[1].url.startsWith(nodes.own));
-});
+    await chargeAfter(400);
+    assert.ok(!sent.at(-1).url.startsWith(nodes.own));
+  });
+}
 
 test("a client goes back to its own node only once that is ready", async (t) => {
   let [now, isReady] = [100, false];

@@ -235,7 +235,9 @@ class AsyncClient(BaseClient[Awaited]):
                     raise RuntimeError("a transport cannot be shared with a forked process")
                 if loop.is_closed():
                     self._loops.pop((other_pid, loop), None)
-            self._loops[place] = AsyncSender(Batcher(self._nodes), self._new_pool())
+            self._loops[place] = AsyncSender(
+                Batcher(self._nodes, self._resender.timeout), self._new_pool()
+            )
         return self._loops[place]
 
     def _new_pool(self) -> Pool:

@@ -15,8 +15,8 @@ _URL = re.compile(r"(https?://)(?:([^/?#]*)@)?([^@]+)")
 _SILENT_SECONDS = 30.0
 # A node that has decided a call this lately is working, whatever else it refuses.
 _WORKING_SECONDS = 1.0
-# One that has decided a call this lately is not silent, however short a caller's timeout.
-_LEAST_SILENCE_SECONDS = 0.5
+# No shorter wait shows that a node is silent, however short a caller's timeout.
+LEAST_SILENCE_SECONDS = 0.5
 # How many refusals in a row a node's earlier decisions can make up for.
 _MOST_CREDIT = 100
 # Requests that were sent before a node fell silent may still wait there for this long.
@@ -62,20 +62,17 @@ class Nodes:
         if status not in UNDECIDED:
             self._decided_at[url] = now
             self._credit[url] = min(self._credit[url] + 1, _MOST_CREDIT)
-        elif not self.is_working(url, now):
+        elif now - self._decided_at[url] > _WORKING_SECONDS:
             self._leave(url, even_for_silent=True)
         elif status != "moving":
             self._credit[url] = max(self._credit[url] - 1, 0)
             if not self._credit[url]:
                 self._leave(url, even_for_silent=False)
 
-    def is_working(self, url: str, now: float) -> bool:
-        return now - self._decided_at[url] <= _WORKING_SECONDS
-
     def fell_silent(self, url: str, asked_at: float) -> bool:
         """False if it went on deciding other calls through that wait: only a workspace is slow."""
         now = time.monotonic()
-        if now - self._decided_at[url] < max((now - asked_at) / 2, _LEAST_SILENCE_SECONDS):
+        if now - self._decided_at[url] < max((now - asked_at) / 2, LEAST_SILENCE_SECONDS):
             return False
         self._silent_at[url] = now
         self._leave(url, even_for_silent=True)

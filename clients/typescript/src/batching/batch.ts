@@ -1,11 +1,14 @@
 import { numbersHeader } from "../call-numbers.js";
+import { LEAST_SILENCE_MS } from "../nodes.js";
 import { type AnyAnswer, parse, REFUSALS_UNREAD, readBody, readFailure } from "../replies.js";
-import { joinKeyOf, pathOf } from "../request.js";
+import { isDecision, isRead, pathOf } from "../request.js";
 import type { Entry } from "./entry.js";
 import type { Exchange, Outgoing } from "./exchange.js";
 
 const NDJSON = "application/x-ndjson";
 const EPOCH = "tallyhall-epoch";
+/** A client with a shorter timeout does not hang up when that has passed. */
+const SHORT_TIMEOUT_MS = 1_000;
 
 export interface Http {
   exchange: Exchange;
@@ -31,14 +34,14 @@ export class Batch {
   hasFailed = false;
   /** The node has asked that later requests go to another. */
   isAskedToLeave = false;
-  /** Hanging up would cost a busy node a new connection, and a resend could join nothing. */
+  /** Hanging up would cost a connection, whose handshake may never fit in a short timeout. */
   readonly #isKeptOpen: boolean;
   readonly #entries: Entry[];
   readonly #listener: Listener;
 
-  constructor(entries: Entry[], node: string, nodeIsWorking: boolean, listener: Listener) {
-    this.#isKeptOpen =
-      nodeIsWorking && entries.some(({ first }) => joinKeyOf(first.call) !== undefined);
+  constructor(entries: Entry[], node: string, clientTimeoutMs: number, listener: Listener) {
+    const { call } = (entries[0] as Entry).first;
+    this.#isKeptOpen = clientTimeoutMs < SHORT_TIMEOUT_MS && (isDecision(call) || isRead(call));
     this.unanswered = [...entries];
     this.#entries = entries;
     this.node = node;
@@ -50,6 +53,13 @@ export class Batch {
     const entries = this.#entries;
     return (
       this.#isKeptOpen || entries.length > 1 || entries.some(({ attempts }) => attempts.length > 1)
+    );
+  }
+
+  mayShowSilence(now: number): boolean {
+    return (
+      this.unanswered.some((entry) => entry?.attempts.length === 0) &&
+      (!this.#isKeptOpen || now - this.sentAt >= LEAST_SILENCE_MS)
     );
   }
 

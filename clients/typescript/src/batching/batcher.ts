@@ -21,6 +21,7 @@ const MAX_TIMER_MS = 60_000;
 export class Batcher {
   readonly #nodes: Nodes;
   readonly #http: Http;
+  readonly #clientTimeoutMs: number;
   readonly #patience: Patience;
   readonly #batched = new Window(MAX_BATCH_SIZE, (entry) => this.#forget(entry));
   readonly #single = new Window(1, (entry) => this.#forget(entry));
@@ -37,7 +38,8 @@ export class Batcher {
   #flushIsNear = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(nodes: Nodes, http: Http) {
+  constructor(nodes: Nodes, http: Http, clientTimeoutMs = Number.POSITIVE_INFINITY) {
+    this.#clientTimeoutMs = clientTimeoutMs;
     this.#nodes = nodes;
     this.#http = http;
     this.#patience = new Patience(nodes.urls);
@@ -49,7 +51,7 @@ export class Batcher {
     this.#flushSoon();
     const joinKey = joinKeyOf(call);
     const found = joinKey === undefined ? undefined : this.#joinable.get(joinKey);
-    const twin = found?.isSameRequest(call) ? found : undefined;
+    const twin = found?.isWorthJoining && found.isSameRequest(call) ? found : undefined;
     if (twin && !isFinishOnly(call)) {
       twin.join(attempt);
     } else if (this.#unsent >= MAX_UNSENT) {
@@ -128,7 +130,7 @@ export class Batcher {
     for (const { workspace } of entries) {
       unanswered.set(workspace, (unanswered.get(workspace) ?? 0) + 1);
     }
-    const batch: Batch = new Batch(entries, node, this.#nodes.isWorking(node), (entry, answer) => {
+    const batch: Batch = new Batch(entries, node, this.#clientTimeoutMs, (entry, answer) => {
       const left = (unanswered.get(entry.workspace) ?? 0) - 1;
       unanswered.set(entry.workspace, left);
       this.#answered(entry, answer, batch);
@@ -192,8 +194,7 @@ export class Batcher {
       for (const entry of batch.unanswered) {
         next = Math.min(next, entry?.expire(now) ?? next);
       }
-      const isOverdue = batch.unanswered.some((entry) => entry?.attempts.length === 0);
-      if (isOverdue && this.#nodes.fellSilent(batch.node, batch.sentAt)) {
+      if (batch.mayShowSilence(now) && this.#nodes.fellSilent(batch.node, batch.sentAt)) {
         batch.writeOffUnawaited();
       }
     }

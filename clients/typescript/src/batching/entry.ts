@@ -40,6 +40,12 @@ export class Entry {
     this.#inDoubt = first.inDoubt;
   }
 
+  /** A resend could not share a hold's state or bill, and has no time to ask again. */
+  get isWorthJoining(): boolean {
+    const { op } = this.first.call;
+    return !this.sent || this.attempts.length > 0 || (op !== "reserve" && op !== "commit");
+  }
+
   isSameRequest(call: Call): boolean {
     return identity(this.first.call) === identity(call);
   }

@@ -11,12 +11,14 @@ from tallyhall._answers import Answer
 from tallyhall._batching.entry import Entry
 from tallyhall._batching.window import Window
 from tallyhall._call_numbers import numbers_header
-from tallyhall._nodes import Nodes
+from tallyhall._nodes import LEAST_SILENCE_SECONDS, Nodes
 from tallyhall._replies import REFUSALS_UNREAD, read_body, read_failure
 
 _NDJSON = "application/x-ndjson"
 # A little more than the 2 s after which a node answers that it could not decide.
 _MAX_SECONDS = 2.25
+# In seconds. A client with a shorter timeout does not hang up when that has passed.
+_SHORT_TIMEOUT = 1.0
 # By a call's earlier timeouts. One means a silent node, but more mean a node beside a far leader.
 _GROWTH = (1, 1, 3, 9)
 
@@ -28,7 +30,15 @@ def growth_after(timeouts: int) -> int:
 
 
 class Batch:
-    def __init__(self, window: Window, entries: list[Entry], nodes: Nodes, node: str, now: float):
+    def __init__(
+        self,
+        window: Window,
+        entries: list[Entry],
+        nodes: Nodes,
+        node: str,
+        now: float,
+        client_timeout: float,
+    ):
         self.window, self.entries, self.node = window, entries, node
         self._nodes = nodes
         self.sent_at = now
@@ -37,9 +47,11 @@ class Batch:
         self.deadline = max(attempt.deadline for entry in entries for attempt in entry.attempts)
         timeouts = max(attempt.timeouts for entry in entries for attempt in entry.attempts)
         self.timeout = _MAX_SECONDS * growth_after(timeouts)
-        # Hanging up would cost a busy node a new connection, and a resend could join nothing.
-        is_kept_open = nodes.is_working(node, now) and any(each.call.join_key for each in entries)
-        self.outlives_attempts = is_kept_open and self.deadline < now + self.timeout
+        # Hanging up would cost a connection, whose handshake may never fit in such a timeout.
+        call = entries[0].call
+        self.outlives_attempts = client_timeout < _SHORT_TIMEOUT and (
+            call.is_decision or call.is_read
+        )
         if self.outlives_attempts:
             self.deadline = now + self.timeout
         self.timeout = min(self.timeout, self.deadline - now)
@@ -56,6 +68,9 @@ class Batch:
         self._code = 0
         self.streams = False
         self.unread = bytearray()
+
+    def may_show_silence(self, now: float) -> bool:
+        return not self.outlives_attempts or now - self.sent_at >= LEAST_SILENCE_SECONDS
 
     def needs_sweeps(self) -> bool:
         """Otherwise its own timeout ends its one attempt in time."""

@@ -22,8 +22,8 @@ _SWEEP_SECONDS_PER_ENTRY = 5e-6
 class Batcher:
     """After any call of these methods, and at `wake_at`, send what `take` gives."""
 
-    def __init__(self, nodes: Nodes) -> None:
-        self._nodes = nodes
+    def __init__(self, nodes: Nodes, client_timeout: float = math.inf) -> None:
+        self._nodes, self._client_timeout = nodes, client_timeout
         self._batched, self._single = Window(MAX_BATCH_SIZE), Window(1)
         # For calls that get longer, so that no other waits as long on a silent node.
         self._patient = Window(MAX_BATCH_SIZE)
@@ -48,7 +48,7 @@ class Batcher:
             self._sweep_at = attempt.send_by
         join_key = call.join_key
         twin = self._joinable.get(join_key)
-        if twin and not twin.is_same_request(call):
+        if twin and not (twin.is_worth_joining() and twin.is_same_request(call)):
             twin = None
         if twin and not call.is_finish_only:
             twin.join(attempt)
@@ -86,7 +86,7 @@ class Batcher:
         for window in self._windows:
             if entries := window.take(now, expired):
                 node = self._nodes.spare(now) if window is self._spare else self._nodes.current
-                batch = Batch(window, entries, self._nodes, node, now)
+                batch = Batch(window, entries, self._nodes, node, now, self._client_timeout)
                 self._under_way.add(batch)
                 break
         for entry in expired:
@@ -159,9 +159,8 @@ class Batcher:
             times += [each.send_by for entry in window.unsent_entries() for each in entry.attempts]
         for batch in self._under_way:
             for index, entry in list(batch.unanswered.items()):
-                is_lost = not entry.expire(now) and self._nodes.fell_silent(
-                    batch.node, batch.sent_at
-                )
+                is_overdue = not entry.expire(now) and batch.may_show_silence(now)
+                is_lost = is_overdue and self._nodes.fell_silent(batch.node, batch.sent_at)
                 if is_lost and batch.outlives_attempts:
                     # Resends must neither join it nor wait behind it.
                     self._release(batch, batch.unanswered.pop(index))

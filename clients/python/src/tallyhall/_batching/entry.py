@@ -98,6 +98,10 @@ class Entry:
         self.in_doubt = attempt.in_doubt
         self.sent = False
 
+    def is_worth_joining(self) -> bool:
+        """A resend could not share a hold's state or bill, and has no time to ask again."""
+        return not self.sent or bool(self.attempts) or self.call.op not in ("reserve", "commit")
+
     def is_same_request(self, call: Call) -> bool:
         return _identity(self.call) == _identity(call)
 

@@ -93,8 +93,10 @@ public final class BatchingCaller implements Caller {
   }
 
   @Override
-  public boolean joinsResends() {
-    return true;
+  public boolean joinsResendsOf(Request request) {
+    return request instanceof Request.Decide call
+        && (call.op() == Op.CHARGE || call.op() == Op.RECORD)
+        && !call.finishOnly();
   }
 
   @Override

@@ -15,7 +15,7 @@ public interface Caller {
   void attempt(Request request, Position position, long timeoutMs, AttemptListener listener);
 
   /** Whether a resend waits for an earlier attempt that is still unanswered, instead of leaving. */
-  default boolean joinsResends() {
+  default boolean joinsResendsOf(Request request) {
     return false;
   }
 

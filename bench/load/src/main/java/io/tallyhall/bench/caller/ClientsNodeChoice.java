@@ -43,8 +43,8 @@ public final class ClientsNodeChoice implements NodeChoice {
 
   @Override
   public void fellSilent(String node, long askedNanos) {
-    if (isSilent(node, askedNanos)) {
-      long now = System.nanoTime();
+    long now = System.nanoTime();
+    if (hasDecidedNothing(node, askedNanos, now)) {
       silentAt.put(node, now);
       leave(node, true, now);
     }
@@ -53,6 +53,10 @@ public final class ClientsNodeChoice implements NodeChoice {
   @Override
   public boolean isSilent(String node, long askedNanos) {
     long now = System.nanoTime();
+    return now - askedNanos >= LEAST_SILENCE_NANOS && hasDecidedNothing(node, askedNanos, now);
+  }
+
+  private boolean hasDecidedNothing(String node, long askedNanos, long now) {
     return age(decidedAt, node, now) >= Math.max((now - askedNanos) / 2, LEAST_SILENCE_NANOS);
   }
 

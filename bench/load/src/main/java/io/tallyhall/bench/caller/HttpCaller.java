@@ -116,7 +116,7 @@ public final class HttpCaller implements Caller {
 
   private void sweep() {
     long now = System.nanoTime();
-    connections.stream().filter(each -> each.isGivenUp(now)).toList().forEach(Link::end);
+    connections.stream().filter(each -> each.isGivenUp(now)).toList().forEach(Connection::giveUp);
     dispatch();
   }
 
@@ -179,6 +179,15 @@ public final class HttpCaller implements Caller {
       return lastToTimeOut != null
           && lastToTimeOut.isOverdue(now)
           && nodes.isSilent(address, askedNanos);
+    }
+
+    /** The request stays open, and late answers are dropped. */
+    void giveUp() {
+      lastToTimeOut = null;
+      nodes.fellSilent(address, askedNanos);
+      for (int index = 0; index < listeners.length; index++) {
+        tell(index, LOST);
+      }
     }
 
     @Override
@@ -251,12 +260,16 @@ public final class HttpCaller implements Caller {
     }
 
     private void answer(int index, Answer answer) {
+      if (listeners[index] != null && !hasEnded()) {
+        nodes.answered(address, answer);
+      }
+      tell(index, answer);
+    }
+
+    private void tell(int index, Answer answer) {
       AttemptListener listener = listeners[index];
       listeners[index] = null;
       if (listener != null) {
-        if (!hasEnded()) {
-          nodes.answered(address, answer);
-        }
         listener.answered(answer);
       }
     }

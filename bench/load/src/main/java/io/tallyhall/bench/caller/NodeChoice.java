@@ -10,7 +10,7 @@ public interface NodeChoice {
   /** A connection to that node has broken, or has been silent for too long. */
   void fellSilent(String node, long askedNanos);
 
-  /** Whether to hang up on a call that was sent then, and whose timeout has passed. */
+  /** Whether to give up a call that was sent then, and whose timeout has passed. */
   default boolean isSilent(String node, long askedNanos) {
     return false;
   }

@@ -87,7 +87,7 @@ abstract class LoadCall {
       giveUp(now);
     } else if (!ended) {
       load.stats.retries.count(now);
-      if (unanswered != null && load.callers.get(caller).joinsResends()) {
+      if (unanswered != null && load.callers.get(caller).joinsResendsOf(request)) {
         unanswered.awaitAgain(now);
       } else {
         new Attempt(true).send(caller, now);
@@ -132,13 +132,6 @@ abstract class LoadCall {
     return startAt + Lane.nanos(load.client.deadlineMs());
   }
 
-  /** The clients share no hold's state, bill or read with a retry that began after it was sent. */
-  private static boolean mayHaveChanged(Answer answer) {
-    return answer instanceof Answer.Allowed allowed
-        ? allowed.hold() != null
-        : answer.status() != Status.DENIED && answer.status() != Status.VOIDED;
-  }
-
   private static boolean isFinal(Status status) {
     return switch (status) {
       case NO_LIMIT, NOT_FOUND, TOO_OLD, INVALID, UNAUTHORIZED, FORBIDDEN -> false;
@@ -152,19 +145,11 @@ abstract class LoadCall {
     private long sentAt;
     private boolean timedOut;
 
-    /** When a retry last began to wait for it; negative if none has. */
-    private long joinedAt = -1;
-
     Attempt(boolean primary) {
       this.primary = primary;
     }
 
     void send(int from, long now) {
-      send(from, now, now);
-    }
-
-    /** Its timeout counts from {@code since}. */
-    private void send(int from, long now, long since) {
       Lane lane = load.lane;
       sentAt = now;
       attempts++;
@@ -177,15 +162,14 @@ abstract class LoadCall {
       if (lane.settings.libraryResends()) {
         timeoutMs = Math.max(1, (deadline() - sentAt) / 1_000_000);
       } else {
-        timeoutMs = (long) Math.ceil(Math.max(1, load.client.timeoutMs() - (now - since) / 1e6));
-        lane.timers.at(timeoutAt(since), this);
+        timeoutMs = (long) Math.ceil(load.client.timeoutMs());
+        lane.timers.at(timeoutAt(sentAt), this);
       }
       load.callers.get(from).attempt(request, position, timeoutMs, this);
     }
 
     void awaitAgain(long now) {
       timedOut = false;
-      joinedAt = now;
       load.lane.timers.at(timeoutAt(now), this);
     }
 
@@ -209,8 +193,6 @@ abstract class LoadCall {
         if (primary) {
           retryLater(load.client.protocolUsed().hearsRetryAfter() ? retry.retryAfterMs() : 0, now);
         }
-      } else if (joinedAt >= 0 && mayHaveChanged(answer)) {
-        new Attempt(true).send(caller, now, joinedAt);
       } else {
         finish(answer, now);
       }
