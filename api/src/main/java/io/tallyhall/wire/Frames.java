@@ -8,7 +8,9 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * Reads frames. A frame is a big-endian 4-byte length and then a body of that many bytes; these
@@ -24,6 +26,9 @@ public final class Frames {
 
   /** A longer timeout is cut to this. */
   public static final long MAX_TIMEOUT_MS = 60_000;
+
+  private static final VarHandle LENGTH =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   /** Takes the requests of a frame, in order. */
   public interface RequestHandler {
@@ -112,6 +117,11 @@ public final class Frames {
   }
 
   static void end(ByteWriter out, int start) {
-    ByteBuffer.wrap(out.array()).putInt(start, out.size() - start - LENGTH_BYTES);
+    LENGTH.set(out.array(), start, out.size() - start - LENGTH_BYTES);
+  }
+
+  /** The length that begins there, read as unsigned. */
+  public static long lengthAt(byte[] bytes, int offset) {
+    return Integer.toUnsignedLong((int) LENGTH.get(bytes, offset));
   }
 }

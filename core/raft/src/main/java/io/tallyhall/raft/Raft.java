@@ -327,6 +327,9 @@ public interface Raft {
 
   LogId applied();
 
+  /** That of {@link #applied}, without a look at the log. */
+  long appliedIndex();
+
   long committed();
 
   long lastIndex();

@@ -2,7 +2,7 @@ package io.tallyhall.transport.socket;
 
 import io.netty.handler.codec.TooLongFrameException;
 import io.tallyhall.wire.ByteSink;
-import java.nio.ByteBuffer;
+import io.tallyhall.wire.Frames;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
@@ -67,7 +67,7 @@ public final class FrameSplitter implements ByteSink {
     if (available < Integer.BYTES) {
       return Integer.BYTES;
     }
-    long body = Integer.toUnsignedLong(ByteBuffer.wrap(bytes).getInt(offset));
+    long body = Frames.lengthAt(bytes, offset);
     if (body > maxBodyBytes) {
       throw new TooLongFrameException("a frame of " + body + " bytes exceeds " + maxBodyBytes);
     }

@@ -27,7 +27,7 @@ record HttpCall(
     ForwardedCalls forwarded,
     EventLoop thread,
     Responder responder) {
-  /** For replies that take too long to write on an I/O thread: metrics and listings. */
+  /** For replies that take too long to write on an I/O thread, such as listings. */
   static final Executor OFF_THREAD =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("reply").factory());
 

@@ -10,11 +10,17 @@ import io.tallyhall.server.security.Scope;
 import io.tallyhall.server.security.Tokens;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** What load balancers and monitoring ask. */
 final class ProbeEndpoints {
+  /** On a virtual thread the JDK's writer copies its buffer for each word, 19 MB in a scrape. */
+  private static final Executor SCRAPER =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("metrics").daemon().factory());
+
   private ProbeEndpoints() {}
 
   static void addTo(Routes routes, RunningNode node, Tokens tokens, Metrics metrics) {
@@ -34,8 +40,7 @@ final class ProbeEndpoints {
     SharedReply scrape =
         new SharedReply(
             gathered ->
-                node.readState(
-                    HttpCall.OFF_THREAD, state -> gathered.accept(() -> text(metrics, state))));
+                node.readState(SCRAPER, state -> gathered.accept(() -> text(metrics, state))));
     routes.add("GET /metrics", Routes.Guard.of(Scope.READ), scrape::serve);
   }
 

@@ -9,8 +9,6 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.load.SlowResource;
@@ -129,10 +127,7 @@ public final class Metrics {
     threads = threadTimes.read();
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
-      // One at a time: the library's buffer is copied for each word, until it has 8,192 characters.
-      for (MetricSnapshot metric : registry.scrape()) {
-        PrometheusTextFormatWriter.create().write(text, MetricSnapshots.of(metric));
-      }
+      PrometheusTextFormatWriter.create().write(text, registry.scrape());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

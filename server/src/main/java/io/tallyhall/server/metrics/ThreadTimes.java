@@ -1,6 +1,8 @@
 package io.tallyhall.server.metrics;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.util.regex.Pattern;
  */
 final class ThreadTimes {
   static final Path OWN_THREADS = Path.of("/proc/self/task");
+  private static final int MOST_LINE_BYTES = 128;
   private static final Pattern NUMBERING = Pattern.compile("[-# \\d]+$");
 
   record Nanos(long running, long waiting) {
@@ -55,8 +58,8 @@ final class ThreadTimes {
 
   private void add(Path thread, Map<Path, Nanos> now) {
     try {
-      String name = Files.readString(thread.resolve("comm")).strip();
-      String[] fields = Files.readString(thread.resolve("schedstat")).split(" ", -1);
+      String name = readLine(thread.resolve("comm")).strip();
+      String[] fields = readLine(thread.resolve("schedstat")).split(" ", -1);
       Nanos total = new Nanos(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
       now.put(thread, total);
       byKind.merge(
@@ -65,6 +68,13 @@ final class ThreadTimes {
           Nanos::plus);
     } catch (IOException ended) {
       // Its earlier time stays in the totals.
+    }
+  }
+
+  /** These files report no size, for which {@link Files#readString} would take 8 KiB each. */
+  private static String readLine(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      return new String(in.readNBytes(MOST_LINE_BYTES), StandardCharsets.UTF_8);
     }
   }
 }

@@ -175,7 +175,8 @@ public record Hold(
       out.varint(limit);
     }
     out.varint(decidedAtMs).varint(expiresAtMs);
-    for (Period period : periods) {
+    for (int i = 0; i < periods.size(); i++) {
+      Period period = periods.get(i);
       out.varint(decidedAtMs - period.startMs()).varint(period.endMs() - decidedAtMs);
     }
     out.string(owner);

@@ -108,12 +108,13 @@ final class HoldRules {
       HoldTerms hold, Cost asked, Command.Commit.Form form, Proof proof, long timeMs) {
     Account account = withPeriodsOf(hold);
     Cost work = hold.totalsWith(asked);
-    if (expiryOrder(account).mustWait(hold, work)) {
+    ExpiryOrder order = expiryOrder(account);
+    if (order.mustWait(hold, work)) {
       return Outcome.Wait.END_IS_NOT_NEXT;
     } else if (ClaimCommands.freesGathered(account, hold, work)
-        || expiryOrder(account).needsAClaim(hold)
+        || order.needsAClaim(hold)
         || ((account.hasCredit() || account.limitSet().hasWallets())
-            && !prepare(account, expiryOrder(account).askToEnd(hold, work), proof))) {
+            && !prepare(account, order.askToEnd(hold, work), proof))) {
       return Outcome.Plain.SHORT;
     } else if (!hold.cost().covers(work)) {
       return commitExcess(accounts.edit(account), hold, hold.committed(asked, form), form, proof);

@@ -75,23 +75,23 @@ final class BindingAttempt extends AttemptStep {
       calls.keys.reply(attempt, noMemory);
     } else if (term.pipeline().owns(attempt.position().movedBy(offset))) {
       // This step is never shed, so the decision behind it is applied only after it.
-      term.pipeline()
-          .submit(
-              bind,
-              new LogStep() {
-                @Override
-                public void applied(Outcome outcome) {
-                  release();
-                }
-
-                @Override
-                public void abandoned(boolean proposed) {
-                  release();
-                }
-              });
+      term.pipeline().submit(bind, new Release(calls.keys, attempt.position().keyLow()));
       goOn();
     } else {
       term.pipeline().submit(bind, this);
+    }
+  }
+
+  /** It has all that it needs, since the attempt will have left the cache. */
+  private record Release(KeysInFlight keys, long keyLow) implements LogStep {
+    @Override
+    public void applied(Outcome outcome) {
+      keys.release(keyLow);
+    }
+
+    @Override
+    public void abandoned(boolean proposed) {
+      keys.release(keyLow);
     }
   }
 

@@ -1,11 +1,10 @@
 package io.tallyhall.range.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +17,15 @@ public final class OpenCalls {
   public static final Answer FAILED =
       AttemptStep.inDoubt("this node met a fault, which is in its log");
 
+  // A call's slot, unless it is open.
+  private static final int ANSWERED = -1;
+  private static final int HAS_FAILED = -2;
+
   private final List<RangeAttempt> held = new ArrayList<>();
+  private final List<Answer> heldAnswers = new ArrayList<>();
 
   /** Each call knows its slot here, so answering it loads no other call. */
-  private final ArrayList<@Nullable RangeAttempt> slots = new ArrayList<>();
+  private final List<@Nullable RangeAttempt> slots = new ArrayList<>();
 
   private final IntArrayList vacantSlots = new IntArrayList();
   private boolean holding;
@@ -45,15 +49,15 @@ public final class OpenCalls {
   public void releaseAnswers() {
     holding = false;
     for (int i = 0; i < held.size(); i++) {
-      RangeAttempt call = held.get(i);
-      call.deliver(requireNonNull(call.answer));
+      held.get(i).deliver(heldAnswers.get(i));
     }
     held.clear();
+    heldAnswers.clear();
   }
 
   /** The entry has thrown. */
   public void failHeldAnswers() {
-    held.forEach(call -> call.answer = FAILED);
+    Collections.fill(heldAnswers, FAILED);
     releaseAnswers();
   }
 
@@ -63,17 +67,18 @@ public final class OpenCalls {
 
   @SuppressWarnings("ReferenceEquality")
   void reply(RangeAttempt call, Answer answer) {
-    call.hasFailed |= answer == FAILED;
-    if (call.answer == null) {
-      call.answer = answer;
-      slots.set(call.slot, null);
-      vacantSlots.push(call.slot);
+    int slot = call.slot;
+    call.slot = answer == FAILED || slot == HAS_FAILED ? HAS_FAILED : ANSWERED;
+    if (slot >= 0) {
+      slots.set(slot, null);
+      vacantSlots.push(slot);
       if (holding) {
         held.add(call);
+        heldAnswers.add(answer);
       } else {
         call.deliver(answer);
       }
-    } else if (!call.hasFailed) {
+    } else if (call.slot != HAS_FAILED) {
       throw new AssertionError("an attempt got a second answer: " + answer);
     }
   }

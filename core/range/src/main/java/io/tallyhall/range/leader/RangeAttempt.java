@@ -21,9 +21,9 @@ public abstract class RangeAttempt {
 
   // For OpenCalls. An object of its own would be one more cache miss at each step.
   @Nullable OpenCalls openIn;
+
+  /** Negative once it is answered. */
   int slot;
-  @Nullable Answer answer;
-  boolean hasFailed;
 
   protected RangeAttempt(Request request, Position position, long deadlineNanos) {
     this.request = request;
@@ -64,7 +64,7 @@ public abstract class RangeAttempt {
    * of this node's speed, so it gives up its place among the calls that the node is working on.
    */
   public final void stepAside() {
-    if (answer == null) {
+    if (slot >= 0) {
       steppedAside();
     }
   }
@@ -166,8 +166,12 @@ public abstract class RangeAttempt {
    * before it hands the calls over to that store's node.
    */
   public static void probeFiles(RangeAttempt[] attempts, KeyRecords records) {
-    Position[] positions = new Position[2 * attempts.length];
     int keys = 0;
+    for (RangeAttempt attempt : attempts) {
+      keys += (attempt.takesBudget() ? 1 : 0) + (attempt.offsetToSubject() == 0 ? 0 : 1);
+    }
+    Position[] positions = new Position[keys];
+    keys = 0;
     for (RangeAttempt attempt : attempts) {
       if (attempt.takesBudget()) {
         positions[keys++] = attempt.position;
@@ -190,12 +194,18 @@ public abstract class RangeAttempt {
     }
   }
 
-  private long offsetToSubject() {
-    return ((Request.Decide) request).party().offsetFrom(position);
+  /** 0 unless a new key would be bound to its subject, and decided that far from here. */
+  public final long offsetToSubject() {
+    return takesBudget() ? ((Request.Decide) request).party().offsetFrom(position) : 0;
   }
 
-  /** Loads what sending these calls to their ranges will read, with the misses overlapping. */
+  /** Loads what sending these new calls to their ranges will need, with the misses overlapping. */
   public static void prefetch(RangeAttempt[] attempts) {
+    for (RangeAttempt attempt : attempts) {
+      // Only a write takes a line from the other core, and opening the call would wait for that.
+      attempt.slot = 0;
+      attempt.openIn = null;
+    }
     long touched = 0;
     for (RangeAttempt attempt : attempts) {
       touched += attempt.touch();
@@ -208,7 +218,7 @@ public abstract class RangeAttempt {
 
   /** Loads the attempt itself, which lies on up to three cache lines. */
   final long touch() {
-    return deadlineNanos + (answer == null ? 0 : 1) + caller();
+    return deadlineNanos + slot + (openIn == null ? 0 : 1) + caller();
   }
 
   /** Loads the rest, which starting it will read. It may have waited in a backlog since. */

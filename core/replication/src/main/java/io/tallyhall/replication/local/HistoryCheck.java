@@ -260,7 +260,9 @@ public final class HistoryCheck {
     if (!unconfirmed.isEmpty() && replica.raft().leader() != Raft.NOBODY) {
       unconfirmed.remove(replica.group());
     }
-    for (long node : replica.raft().disownedBy()) {
+    List<Long> disowners = replica.raft().disownedBy();
+    for (int i = 0; i < disowners.size(); i++) {
+      long node = disowners.get(i);
       if (peer(node).disowned.add(replica.group())) {
         judge(node);
       }

@@ -34,14 +34,14 @@ public final class Reshaping {
 
   /** Whether this leader has logged a split or a change of members, and not yet applied it. */
   boolean isUnderWay() {
-    return replica.isServing() && lastReshapingIndex > raft.applied().index();
+    return replica.isServing() && lastReshapingIndex > raft.appliedIndex();
   }
 
   boolean takesEntries() {
     return raft.canPropose()
         && !replica.isStopped()
         && host.replicaLog().hasRoom()
-        && (proposedAlone.index() <= raft.applied().index() || proposedAlone.term() != raft.term());
+        && (proposedAlone.index() <= raft.appliedIndex() || proposedAlone.term() != raft.term());
   }
 
   /** For the steps of a merge. */
@@ -85,6 +85,6 @@ public final class Reshaping {
 
   /** One split or change at a time, so each is proposed for the bounds and members it will meet. */
   public boolean mayBegin() {
-    return replica.canPropose() && lastReshapingIndex <= raft.applied().index();
+    return replica.canPropose() && lastReshapingIndex <= raft.appliedIndex();
   }
 }
