@@ -27,6 +27,7 @@ import io.tallyhall.ledger.state.Claims;
 import io.tallyhall.ledger.state.Debts;
 import io.tallyhall.ledger.state.Holds;
 import io.tallyhall.ledger.state.LedgerState;
+import io.tallyhall.ledger.claims.EndTurn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -136,17 +137,37 @@ record ClaimCommands(
     NumberedQueue<Verdict> verdicts = claims.editVerdicts(home, judge.holder());
     verdicts.dropBefore(judge.copied());
     long number = judge.first();
+    DenialGrounds grounds = judge.grounds();
     for (Claim claim : judge.claims()) {
       if (number++ == verdicts.next()) {
-        verdicts.add(judge(home, claim, judge.grounds()));
+        verdicts.add(judge(home, claim, grounds));
+      }
+      if (grounds.turn() != null) {
+        grounds = grounds.in(grounds.turn().after(judge.holder(), number - 1));
       }
     }
+  }
+
+  private boolean hasItsTurn(Account home, Claim end, EndTurn turn) {
+    if (turn.holder() != null) {
+      NumberedQueue<Verdict> verdicts = claims.verdicts(home, turn.holder());
+      if (turn.number() < verdicts.first()
+          || turn.number() >= verdicts.next()
+          || verdicts.from(turn.number()).getFirst().kind() == Verdict.Kind.AGAIN) {
+        return false;
+      }
+    }
+    long dueMs = Math.min(end.endsByMs(), timeMs) - Holds.GRACE_MS - 1;
+    return turn.homeEndsAt().equals(ledger.bounds().last())
+        && holds.endedThroughMs(home.first(), dueMs) == dueMs;
   }
 
   /** Adding to a debt also repays it with whatever the claim has freed. */
   private Verdict judge(Account home, Claim claim, DenialGrounds grounds) {
     var expiryOrder = new ExpiryOrder(ledger, home, timeMs);
-    if (rules.allowsForOutages(ledger)
+    if (grounds.turn() != null && !hasItsTurn(home, claim, grounds.turn())) {
+      return Verdict.AGAIN;
+    } else if (rules.allowsForOutages(ledger)
         && claim.kind() == Claim.Kind.SETTLEMENT
         && namesAForgottenPeriod(home, claim)) {
       return judgeRemembered(home, claim, grounds);

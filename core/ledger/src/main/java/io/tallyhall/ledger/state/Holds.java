@@ -14,6 +14,7 @@ import io.tallyhall.ledger.table.FrozenTable;
 import io.tallyhall.ledger.table.SegmentedTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -159,13 +160,20 @@ public final class Holds implements LedgerPart<Holds> {
    * holds here.
    */
   public long endedThroughMs(Position workspace, long timeMs) {
-    long[] throughMs = {Math.min(timeMs, waitingCommits.oldestSinceMs(workspace))};
+    return endedThroughMs(workspace, timeMs, Set.of());
+  }
+
+  /** The same, as if the holds of those keys had ended. */
+  public long endedThroughMs(Position workspace, long timeMs, Set<Position> ending) {
+    long[] throughMs = {Math.min(timeMs, waitingCommits.oldestSinceMs(workspace, ending))};
     if (encoded.soonest() <= timeMs) {
       encoded.scanDue(
           Bounds.ofWorkspace(workspace),
           throughMs[0],
           key -> {
-            throughMs[0] = Math.min(throughMs[0], requireNonNull(terms(key)).expiresAtMs() - 1);
+            if (!ending.contains(key)) {
+              throughMs[0] = Math.min(throughMs[0], requireNonNull(terms(key)).expiresAtMs() - 1);
+            }
             return true;
           });
     }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +67,17 @@ public final class WaitingCommits {
   }
 
   /** When that workspace's oldest began to wait, or the greatest long. */
-  long oldestSinceMs(Position workspace) {
+  long oldestSinceMs(Position workspace, Set<Position> ignored) {
     sort();
     TreeSet<Kept> commits = byWorkspace.get(workspace.workspace());
-    return commits == null ? Long.MAX_VALUE : commits.first().sinceMs;
+    if (commits != null) {
+      for (Kept commit : commits) {
+        if (!ignored.contains(commit.position)) {
+          return commit.sinceMs;
+        }
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   public List<Kept> all() {

@@ -1,8 +1,11 @@
 package io.tallyhall.range.escrow;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.command.Command;
@@ -11,14 +14,18 @@ import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeTime;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Home's end of each {@link ClaimSender}: logs every claim once, in order, and sends verdicts. */
 final class ClaimReceiver {
-  private static final class Sender {
-    /** Its claims before this number are judged, or on their way through the log. */
+  private final class Sender extends ClaimLine {
+    final ArrayDeque<ClaimBatch> batches = new ArrayDeque<>();
+
+    /** Its claims before this number are judged, in line, or on their way through the log. */
     long submitted;
 
     /**
@@ -31,6 +38,19 @@ final class ClaimReceiver {
       submitted = judged;
       doubted = judged;
     }
+
+    @Override
+    void submit(int count, @Nullable DenialGrounds inTurn) {
+      for (int left = count; left > 0; ) {
+        ClaimBatch batch = batches.removeFirst();
+        int size = batch.claims().size();
+        if (left < size) {
+          batches.addFirst(batch.part(left, size));
+        }
+        left -= size;
+        log(this, batch.part(0, Math.min(size, left + size)), inTurn);
+      }
+    }
   }
 
   private final ProposalPipeline pipeline;
@@ -39,15 +59,17 @@ final class ClaimReceiver {
   private final LeaderContext node;
   private final Home home;
   private final Exactness exactness;
+  private final EndMerger ends;
   private final Map<HolderName, Sender> senders = new HashMap<>();
 
-  ClaimReceiver(LeaderTerm term, Home home, Exactness exactness) {
+  ClaimReceiver(LeaderTerm term, Home home, Exactness exactness, EndMerger ends) {
     pipeline = term.pipeline();
     time = term.time();
     ledger = term.ledger();
     node = term.node();
     this.home = home;
     this.exactness = exactness;
+    this.ends = ends;
   }
 
   void receive(Account account, ClaimBatch batch) {
@@ -62,21 +84,46 @@ final class ClaimReceiver {
       sendVerdicts(account, batch);
     }
     ClaimBatch fresh = batch.from(next);
-    for (Claim claim : fresh.claims()) {
-      sender.submitted = ++next;
+    if (!fresh.claims().isEmpty()) {
+      sender.submitted = next + fresh.claims().size();
+      take(account, sender, fresh);
+    }
+    // Only now is every later command behind the ends that the mark counts on.
+    if (batch.mark() != null && batch.copied() >= sender.doubted && sender.isEmpty()) {
+      exactness.noteMark(batch.holder().first(), batch.mark());
+    }
+  }
+
+  private void take(Account account, Sender sender, ClaimBatch batch) {
+    RunMark run = batch.run();
+    if (run == null && sender.isEmpty()) {
+      log(sender, batch, null);
+      return;
+    } else if (run != null) {
+      sender.note(run, batch.first() <= run.first());
+    }
+    sender.batches.add(batch);
+    batch.claims().forEach(claim -> sender.add(claim.endsByMs()));
+    ends.enlist(batch.holder(), sender);
+    ends.merge(account);
+  }
+
+  private void log(Sender sender, ClaimBatch batch, @Nullable DenialGrounds inTurn) {
+    Account account = requireNonNull(home.account());
+    long next = batch.first();
+    for (Claim claim : batch.claims()) {
+      next++;
       exactness.noteClaim(claim, time.nowMs());
       if (claim.kind() == Claim.Kind.SETTLEMENT && lacksPeriod(account, claim)) {
         sender.doubted = next;
       }
     }
-    if (!fresh.claims().isEmpty()) {
-      judge(account, fresh);
-      pipeline.afterLog(() -> judged(fresh));
+    if (inTurn == null) {
+      judge(account, batch);
+    } else {
+      submit(account, batch, inTurn.in(ends.follow(batch.holder(), next - 1)));
     }
-    // Only now is every later command behind the ends that the mark counts on.
-    if (batch.mark() != null && batch.copied() >= sender.doubted) {
-      exactness.noteMark(batch.holder().first(), batch.mark());
-    }
+    pipeline.afterLog(() -> judged(batch));
   }
 
   private static boolean lacksPeriod(Account account, Claim claim) {
@@ -97,26 +144,26 @@ final class ClaimReceiver {
         long sinceMs = batch.sinceMs(i, time.nowMs());
         if (latestMs != 0
             && exactness.isExactFor(account, sinceMs) != exactness.isExactFor(account, latestMs)) {
-          submit(account, batch, from, i, latestMs);
+          submit(account, batch.part(from, i), exactness.grounds(account, latestMs));
           from = i;
           latestMs = 0;
         }
         latestMs = Math.max(latestMs, sinceMs);
       }
     }
-    submit(account, batch, from, batch.claims().size(), latestMs);
+    submit(account, batch.part(from, batch.claims().size()), exactness.grounds(account, latestMs));
   }
 
-  private void submit(Account account, ClaimBatch batch, int from, int to, long sinceMs) {
+  private void submit(Account account, ClaimBatch batch, DenialGrounds grounds) {
     pipeline.submit(
         new Command.Judge(
             account.first(),
             account.name(),
             batch.holder(),
             batch.copied(),
-            batch.first() + from,
-            batch.claims().subList(from, to),
-            exactness.grounds(account, sinceMs)));
+            batch.first(),
+            batch.claims(),
+            grounds));
   }
 
   private void judged(ClaimBatch batch) {

@@ -31,7 +31,8 @@ sealed interface EscrowMessage
     NOTICE,
     CLAIMS,
     VERDICTS,
-    CENSUS_CALL
+    CENSUS_CALL,
+    RUN_OF_CLAIMS
   }
 
   String workspace();
@@ -52,6 +53,7 @@ sealed interface EscrowMessage
       case REPORT -> Report.read(in);
       case NOTICE -> Notice.read(in);
       case CLAIMS -> ClaimBatch.readBody(in);
+      case RUN_OF_CLAIMS -> ClaimBatch.readBodyOfRun(in);
       case VERDICTS -> VerdictBatch.readBody(in);
       case CENSUS_CALL -> CensusCall.readBody(in);
     };
@@ -109,15 +111,19 @@ sealed interface EscrowMessage
                 to.varint(funding.round());
               });
       usage.write(out);
-      recall.write(out, oldest.isEmpty());
-      if (!oldest.isEmpty()) {
+      boolean goesOn = !oldest.isEmpty() || recall.endsThroughMs() != 0;
+      recall.write(out, !goesOn);
+      if (goesOn) {
         out.list(oldest, Budget::write);
+      }
+      if (recall.endsThroughMs() != 0) {
+        out.varint(recall.endsThroughMs());
       }
       return out.toArray();
     }
 
     private static Notice read(ByteReader in) {
-      return new Notice(
+      Notice notice = new Notice(
           in.string(),
           in.varint(),
           in.bool() ? LimitSet.read(in) : null,
@@ -133,6 +139,13 @@ sealed interface EscrowMessage
           Proof.read(in),
           Recall.read(in),
           in.remaining() == 0 ? List.of() : in.list(Budget::read));
+      return in.remaining() == 0 ? notice : notice.recallingEndsThrough(in.varint());
+    }
+
+    private Notice recallingEndsThrough(long endsThroughMs) {
+      var more = new Recall(recall.throughMs(), recall.censusNanos(), endsThroughMs);
+      return new Notice(
+          workspace, limitSetVersion, limitSet, timeMs, census, fundings, usage, more, oldest);
     }
   }
 

@@ -8,12 +8,13 @@ import io.tallyhall.api.bytes.ByteWriter;
  *
  * @param throughMs it can now judge those that have waited since this time or longer
  * @param censusNanos how long its slowest holder takes to answer, which the others must outwait
+ * @param endsThroughMs so may {@link LateEnds} until then, which home will merge; from format 8
  */
-record Recall(long throughMs, long censusNanos) {
+record Recall(long throughMs, long censusNanos, long endsThroughMs) {
   /** Before cluster format 6, home can say only one of these two. */
-  static final Recall NONE = new Recall(0, 0);
+  static final Recall NONE = new Recall(0, 0, 0);
 
-  static final Recall ALL = new Recall(Long.MAX_VALUE, 0);
+  static final Recall ALL = new Recall(Long.MAX_VALUE, 0, 0);
 
   /** It has a short form at the end of a message. */
   void write(ByteWriter out, boolean isLast) {
@@ -25,6 +26,6 @@ record Recall(long throughMs, long censusNanos) {
 
   static Recall read(ByteReader in) {
     Recall plain = in.bool() ? ALL : NONE;
-    return in.remaining() == 0 ? plain : new Recall(in.varint(), in.varint());
+    return in.remaining() == 0 ? plain : new Recall(in.varint(), in.varint(), 0);
   }
 }
