@@ -21,5 +21,5 @@ The directory's changes have no turns, since nobody changes one token several ti
 
 **Callers that are nearly as far.** A model later fixed this case. A success of a slightly younger ticket used to erase the far caller's loss. Now the leader notes that age, and if the far caller loses again, its turn refuses all tickets below the middle of the two. The test passes with rivals at 210, 250 and 390 ms.
 
-**What is left.** One turn is kept for a limit, and farther callers take it. Beside a near caller and two at 400 and 1,000 ms, one at 150 ms made no change in 30 s: `eachOfSeveralFarCallersGetsATurnBesideANearOne` is expected to fail.
-A whole fix needs a ticket's request to name its limit and caller, which changes the protocol. This was reasoned, and not built. Each refusal says that a later change came first, and changes nothing; `status` is silent, since the range is well.
+**Callers at several distances.** One turn was kept for a limit, and farther callers took it. Beside a near caller and two at 400 and 1,000 ms, one at 150 ms made no change in 30 s.
+We had thought that a fix needs the caller's name in the protocol, but a ticket's age is name enough. A limit now has one loss for each distance, and a turn refuses only nearer callers who began to lose later. `eachOfSeveralFarCallersGetsATurnBesideANearOne` passes.

@@ -29,7 +29,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of a limit change that arrive after more changes than an account remembers. */
 class LateChangeTest {
@@ -280,9 +279,6 @@ class LateChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "turns are kept only for the farthest callers",
-      withExceptions = AssertionError.class)
   void eachOfSeveralFarCallersGetsATurnBesideANearOne() {
     int[] roundTripsMs = {150, 400, 1_000};
     Request[] changes = new Request[roundTripsMs.length];

@@ -1,7 +1,9 @@
 package io.tallyhall.range.leader;
 
 import io.tallyhall.replication.ChangeTickets;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A node's {@link ChangeTickets} for limits, with turns for far callers. A ticket comes back a
  * round trip old, so a nearer caller that keeps changing a limit would always overtake it. Once
  * that has happened twice in a row, the tickets of nearer callers are refused until the far caller
- * has had time to try again. A turn only ever refuses, so it cannot let a late change in.
+ * has had time to try again. Callers at several distances go in the order in which they first lost. A turn only ever refuses, so it cannot let a late change in.
  */
 public final class FairTickets {
   private static final long MS = 1_000_000;
@@ -21,16 +23,17 @@ public final class FairTickets {
   /** More than the clients pause between attempts. */
   private static final long PAUSE_NANOS = 1_000 * MS;
 
-  private static final int MOST_LOSSES = 1_024;
+  private static final int MOST_LIMITS = 1_024;
 
   /**
-   * The farthest caller's last try at one limit, and the turn that is kept for its next.
+   * The last try at one limit from about one distance, and the turn that is kept for the next.
    *
+   * @param sinceNanos when those callers began to lose
    * @param rivalNanos the age of the oldest younger ticket that has been used meanwhile, or 0
    */
-  private record Loss(long atNanos, long ageNanos, long rivalNanos, long turnNanos) {
+  private record Loss(long sinceNanos, long atNanos, long ageNanos, long rivalNanos, long turnNanos) {
     /** An attempt takes two round trips. Near callers that only collide must not wait long. */
-    long longestGapNanos() {
+    static long longestGapNanos(long ageNanos) {
       return 3 * ageNanos + Math.min(25 * ageNanos, PAUSE_NANOS);
     }
 
@@ -38,9 +41,30 @@ public final class FairTickets {
       return 2 * otherAgeNanos < ageNanos + rivalNanos;
     }
 
+    boolean isOfThatCaller(long otherAgeNanos) {
+      return !isOfANearerCaller(otherAgeNanos) && 2 * ageNanos >= otherAgeNanos;
+    }
+
+    boolean goesBefore(long otherAgeNanos, long otherSinceNanos, long nowNanos) {
+      return isOfANearerCaller(otherAgeNanos)
+          && sinceNanos <= otherSinceNanos
+          && nowNanos - atNanos < turnNanos;
+    }
+
+    /** Only a ticket that was taken after a refusal shows a caller who is still there. */
+    Loss again(long newAgeNanos, long nowNanos) {
+      long cycleNanos = nowNanos - atNanos;
+      if (cycleNanos < newAgeNanos) {
+        return this;
+      }
+      long rival = rivalNanos < newAgeNanos ? rivalNanos : 0;
+      long turn = Math.min(3 * cycleNanos, longestGapNanos(newAgeNanos));
+      return new Loss(sinceNanos, nowNanos, newAgeNanos, rival, turn);
+    }
+
     /** That ticket may be the far caller's own, so its turn ends. Another loss shows it was not. */
     Loss afterUseOf(long otherAgeNanos) {
-      return new Loss(atNanos, ageNanos, Math.max(rivalNanos, otherAgeNanos), 0);
+      return new Loss(sinceNanos, atNanos, ageNanos, Math.max(rivalNanos, otherAgeNanos), 0);
     }
   }
 
@@ -49,7 +73,7 @@ public final class FairTickets {
   /** The first ticket of each millisecond within {@link #OLDEST_NANOS}, and when it was given. */
   private final TreeMap<Long, Long> givenAtNanos = new TreeMap<>();
 
-  private final LinkedHashMap<Long, Loss> lossByLimit = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, List<Loss>> lossesByLimit = new LinkedHashMap<>();
 
   public FairTickets(ChangeTickets tickets) {
     this.tickets = tickets;
@@ -69,27 +93,24 @@ public final class FairTickets {
   /** As {@link ChangeTickets#use}. Returns null if the change may be logged, or else why not. */
   public @Nullable String use(long limit, long ticket, long termBegan, long nowNanos) {
     long ageNanos = ageNanos(ticket, nowNanos);
-    Loss last = lossByLimit.get(limit);
-    if (last != null && nowNanos - last.atNanos() > last.longestGapNanos()) {
-      lossByLimit.remove(limit);
-      last = null;
+    List<Loss> losses = new ArrayList<>(lossesByLimit.getOrDefault(limit, List.of()));
+    losses.removeIf(loss -> nowNanos - loss.atNanos() > Loss.longestGapNanos(loss.ageNanos()));
+    Loss own = losses.stream().filter(it -> it.isOfThatCaller(ageNanos)).findFirst().orElse(null);
+    long sinceNanos = own == null ? nowNanos : own.sinceNanos();
+    String refusal = null;
+    if (losses.stream().anyMatch(it -> it.goesBefore(ageNanos, sinceNanos, nowNanos))) {
+      refusal = "busy: a change of this limit from farther away has the next turn";
+    } else if (!tickets.use(limit, ticket, termBegan)) {
+      refusal = "busy: a later change of this limit, or a new leader, came first";
     }
-    boolean isNearer = last != null && last.isOfANearerCaller(ageNanos);
-    if (last != null && isNearer && nowNanos - last.atNanos() < last.turnNanos()) {
-      return "busy: a change of this limit from farther away has the next turn";
+    losses.remove(own);
+    if (refusal != null && ageNanos > 0) {
+      losses.add(own == null ? new Loss(nowNanos, nowNanos, ageNanos, 0, 0) : own.again(ageNanos, nowNanos));
+    } else if (own != null && ageNanos < own.ageNanos()) {
+      losses.add(own.afterUseOf(ageNanos));
     }
-    if (tickets.use(limit, ticket, termBegan)) {
-      if (last != null && ageNanos >= last.ageNanos()) {
-        lossByLimit.remove(limit);
-      } else if (last != null && !isNearer) {
-        lossByLimit.put(limit, last.afterUseOf(ageNanos));
-      }
-      return null;
-    }
-    if (!isNearer && ageNanos > 0) {
-      noteLoss(limit, last, ageNanos, nowNanos);
-    }
-    return "busy: a later change of this limit, or a new leader, came first";
+    keep(limit, losses);
+    return refusal;
   }
 
   /** See {@link ChangeTickets#isOvertaken}. */
@@ -107,19 +128,14 @@ public final class FairTickets {
     tickets.noteIfNew(subject);
   }
 
-  /** Only a ticket that was taken after a refusal shows a caller who is still there. */
-  private void noteLoss(long limit, @Nullable Loss last, long ageNanos, long nowNanos) {
-    var loss = new Loss(nowNanos, ageNanos, 0, 0);
-    if (last == null || loss.isOfANearerCaller(last.ageNanos())) {
-      lossByLimit.putLast(limit, loss);
-    } else if (nowNanos - last.atNanos() >= ageNanos) {
-      long cycleNanos = nowNanos - last.atNanos();
-      long turnNanos = Math.min(3 * cycleNanos, loss.longestGapNanos());
-      long rivalNanos = last.rivalNanos() < ageNanos ? last.rivalNanos() : 0;
-      lossByLimit.putLast(limit, new Loss(nowNanos, ageNanos, rivalNanos, turnNanos));
+  private void keep(long limit, List<Loss> losses) {
+    if (losses.isEmpty()) {
+      lossesByLimit.remove(limit);
+    } else {
+      lossesByLimit.putLast(limit, losses);
     }
-    if (lossByLimit.size() > MOST_LOSSES) {
-      lossByLimit.pollFirstEntry();
+    if (lossesByLimit.size() > MOST_LIMITS) {
+      lossesByLimit.pollFirstEntry();
     }
   }
 
