@@ -9,7 +9,7 @@ This bug is open.
 **Cause.** Such a call waits for a census that finds no overdue hold, and a census takes up to five round trips. Holds from before a grant [end in order](../due-order.md), by claims that home puts off until a census shows that no earlier one is left.
 With eight ranges and a round trip of 3 s, a grant took 63 s with no holds, and 92 s behind 16 expired ones. If the link had only just turned slow, it took up to 115 s.
 
-**Tried.** Fewer ends need that order since the first seed, and [waits grow sooner](bursts-keep-waits-short.md). The figures above were taken with both. The steps themselves must become fewer, and giving up the order would change bills.
+**Tried.** Fewer ends need that order since the first seed, and [waits grow sooner](bursts-keep-waits-short.md). The figures above were taken with both. Since a census takes one round trip less and [ends are merged](../stalls.md#overdue-ends-are-merged-in-one-round), the test's grant takes 70 s. The steps themselves must become fewer still, and giving up the order would change bills.
 
 **Test.** `SlowExpiriesTest.inEightItTakesNoMore`, which is expected to fail.
 

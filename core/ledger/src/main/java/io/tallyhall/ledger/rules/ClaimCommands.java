@@ -11,6 +11,7 @@ import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.ClaimJudge;
 import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.claims.EndTurn;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.command.Command;
@@ -27,7 +28,6 @@ import io.tallyhall.ledger.state.Claims;
 import io.tallyhall.ledger.state.Debts;
 import io.tallyhall.ledger.state.Holds;
 import io.tallyhall.ledger.state.LedgerState;
-import io.tallyhall.ledger.claims.EndTurn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

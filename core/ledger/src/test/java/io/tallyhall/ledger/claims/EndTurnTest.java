@@ -10,17 +10,17 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.command.Command;
+import io.tallyhall.ledger.command.CommandCodec;
 import io.tallyhall.ledger.command.PendingClaim;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
-import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.command.CommandCodec;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,8 +29,10 @@ import org.junit.jupiter.api.Test;
 class EndTurnTest {
   private static final long NOW_MS = 1_000;
   private static final Position HOME = Position.home("w");
-  private static final HolderName FIRST = HolderName.of(new Position(HOME.workspace(), 1 << 20, 0), 0);
-  private static final HolderName SECOND = HolderName.of(new Position(HOME.workspace(), 1 << 21, 0), 0);
+  private static final HolderName FIRST =
+      HolderName.of(new Position(HOME.workspace(), 1 << 20, 0), 0);
+  private static final HolderName SECOND =
+      HolderName.of(new Position(HOME.workspace(), 1 << 21, 0), 0);
   private static final Period DAY = new Period(0, 86_400_000);
 
   private final Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});

@@ -15,11 +15,14 @@ abstract class ClaimLine {
   private final ArrayDeque<Long> leastEndsMs = new ArrayDeque<>();
 
   private @Nullable RunMark mark;
+  private boolean hasHadItsRun;
 
   /** The earliest end of the run that was logged out of turn, or put off. */
   private long missedMs = Long.MAX_VALUE;
 
-  /** Logs that many claims, which have been taken: with those grounds, or as if there were no line. */
+  /**
+   * Logs that many claims, which have been taken: with those grounds, or as if there were no line.
+   */
   abstract void submit(int count, @Nullable DenialGrounds inTurn);
 
   /** A run whose first claims went to an earlier leader proves nothing. */
@@ -28,6 +31,16 @@ abstract class ClaimLine {
       missedMs = isWhole ? Long.MAX_VALUE : 0;
     }
     mark = newMark;
+    hasHadItsRun = newMark.isFinal();
+  }
+
+  /** Whether a whole run has come in this round, so that only the next can raise the mark. */
+  final boolean hasHadItsRun() {
+    return hasHadItsRun;
+  }
+
+  final void beginRound() {
+    hasHadItsRun = false;
   }
 
   final void add(long endMs) {

@@ -10,6 +10,7 @@ import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.Waits;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +29,13 @@ final class EndMerger {
 
   private int unjudged;
 
-  /** Merging has waited in vain at this instant, and rests until the ends have passed it without. */
+  /**
+   * Merging has waited in vain at this instant, and rests until the ends have passed it without.
+   */
   private long stuckAtMs = Long.MIN_VALUE;
 
   private long movedAtNanos;
-  private boolean wasWaiting;
+  private boolean isInARound;
 
   EndMerger(LeaderTerm term, Exactness exactness, GatherPolicy gathering) {
     this.term = term;
@@ -78,19 +81,33 @@ final class EndMerger {
     }
   }
 
-  /** Each pass logs the ends that lie within the grace of the earliest that is left. */
   void merge(Account account) {
-    boolean moved = isWaiting();
-    long throughMs = moved ? mergesThroughMs(account) : 0;
-    movedAtNanos = wasWaiting ? movedAtNanos : term.node().nanos();
-    while (moved) {
+    if (!isWaiting()) {
+      return;
+    } else if (!isInARound) {
+      isInARound = true;
+      movedAtNanos = term.node().nanos();
+    }
+    logThrough(account, mergesThroughMs(account));
+    // Holders that each waited for another's next run would take one round after the other.
+    if (isWaiting() && awaitedBeforeMs() > endedBeforeMs()) {
+      logThrough(account, 0);
+    }
+    if (!isWaiting()) {
+      isInARound = false;
+      lines.values().forEach(ClaimLine::beginRound);
+    }
+  }
+
+  /** Each pass logs the ends that lie within the grace of the earliest that is left. */
+  private void logThrough(Account account, long throughMs) {
+    for (boolean moved = true; moved; ) {
       moved = false;
       long dueMs = Math.min(throughMs, beyondTheGrace(endedBeforeMs()));
       for (ClaimLine line : lines.values()) {
         moved |= logInTurn(account, line, dueMs) || logOutOfTurn(line, dueMs, throughMs);
       }
     }
-    wasWaiting = isWaiting();
   }
 
   /** Returns the turn of a holder's claims up to that number, and puts the next behind them. */
@@ -135,10 +152,21 @@ final class EndMerger {
   }
 
   private long endedBeforeMs() {
+    return leastOverHolders(ClaimLine::endedBeforeMs);
+  }
+
+  /** The same, over the holders whose run may yet come in this round. */
+  private long awaitedBeforeMs() {
+    return leastOverHolders(line -> line.hasHadItsRun() ? Long.MAX_VALUE : line.endedBeforeMs());
+  }
+
+  private long leastOverHolders(ToLongFunction<ClaimLine> timeMs) {
     return exactness.endedBeforeMs(
         answer -> {
           ClaimLine line = lines.get(answer.holder());
-          return line != null && line.speaksFor(answer.bounds().last()) ? line.endedBeforeMs() : 0;
+          return line != null && line.speaksFor(answer.bounds().last())
+              ? timeMs.applyAsLong(line)
+              : 0;
         });
   }
 

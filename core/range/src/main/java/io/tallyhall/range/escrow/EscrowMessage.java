@@ -123,22 +123,23 @@ sealed interface EscrowMessage
     }
 
     private static Notice read(ByteReader in) {
-      Notice notice = new Notice(
-          in.string(),
-          in.varint(),
-          in.bool() ? LimitSet.read(in) : null,
-          in.varint(),
-          in.fixed64(),
-          in.list(
-              from ->
-                  new Funding(
-                      from.upTo(LimitSet.MAX_LIMITS_EVER),
-                      Period.read(from),
-                      TransferTotals.readTotal(from),
-                      from.varint())),
-          Proof.read(in),
-          Recall.read(in),
-          in.remaining() == 0 ? List.of() : in.list(Budget::read));
+      Notice notice =
+          new Notice(
+              in.string(),
+              in.varint(),
+              in.bool() ? LimitSet.read(in) : null,
+              in.varint(),
+              in.fixed64(),
+              in.list(
+                  from ->
+                      new Funding(
+                          from.upTo(LimitSet.MAX_LIMITS_EVER),
+                          Period.read(from),
+                          TransferTotals.readTotal(from),
+                          from.varint())),
+              Proof.read(in),
+              Recall.read(in),
+              in.remaining() == 0 ? List.of() : in.list(Budget::read));
       return in.remaining() == 0 ? notice : notice.recallingEndsThrough(in.varint());
     }
 

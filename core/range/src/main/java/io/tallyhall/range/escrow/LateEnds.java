@@ -1,5 +1,6 @@
 package io.tallyhall.range.escrow;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import io.tallyhall.api.Position;
@@ -38,7 +39,7 @@ final class LateEnds {
   private final List<End> waiting = new ArrayList<>();
 
   /** Home's last word, until it has been acted on. */
-  private Recall recall = Recall.NONE;
+  private @Nullable Recall recall;
 
   private boolean hasNews;
   private boolean isRunDue;
@@ -91,20 +92,22 @@ final class LateEnds {
   private void run() {
     isRunDue = false;
     Account account = holder.account();
-    if (account == null || isLogging || !sender.isRunOver()) {
+    if (account == null || isLogging || !sender.isRunOver() || (recall == null && awaitRecall())) {
       return;
     }
     hasNews = false;
+    Recall last = requireNonNullElse(recall, Recall.NONE);
     // Home would only put off what lies beyond an end that is not here.
-    long mergedMs = Math.min(recall.endsThroughMs(), endedThroughMs(account, waiting) + Holds.GRACE_MS);
-    long throughMs = Math.max(recall.throughMs(), mergedMs);
+    long mergedMs =
+        Math.min(last.endsThroughMs(), endedThroughMs(account, waiting) + Holds.GRACE_MS);
+    long throughMs = Math.max(last.throughMs(), mergedMs);
     List<End> run = new ArrayList<>();
     waiting.removeIf(end -> (!end.wasPutOff() || end.endMs() - 1 <= throughMs) && run.add(end));
     if (run.isEmpty()) {
       return;
     }
     run.sort(Comparator.comparingLong(End::endMs));
-    recall = run.stream().anyMatch(End::wasPutOff) ? Recall.NONE : recall;
+    recall = run.stream().anyMatch(End::wasPutOff) ? null : recall;
     isLogging = true;
     if (account.isHome()) {
       holder.escrow.home(account).mergeOwn(run, endedThroughMs(account, run), this::logged);

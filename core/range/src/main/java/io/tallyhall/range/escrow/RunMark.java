@@ -10,14 +10,15 @@ import io.tallyhall.api.bytes.ByteWriter;
  *
  * @param first the number of the run's first claim
  * @param last the end of the holder's bounds
+ * @param isFinal the whole run has been sent
  */
-record RunMark(long first, Position last, long beforeMs) {
+record RunMark(long first, Position last, long beforeMs, boolean isFinal) {
   void write(ByteWriter out) {
     last.write(out.varint(first));
-    out.varint(beforeMs);
+    out.varint(beforeMs).bool(isFinal);
   }
 
   static RunMark read(ByteReader in) {
-    return new RunMark(in.varint(), Position.read(in), in.varint());
+    return new RunMark(in.varint(), Position.read(in), in.varint(), in.bool());
   }
 }

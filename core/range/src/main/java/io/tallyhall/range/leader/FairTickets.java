@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * A node's {@link ChangeTickets} for limits, with turns for far callers. A ticket comes back a
  * round trip old, so a nearer caller that keeps changing a limit would always overtake it. Once
  * that has happened twice in a row, the tickets of nearer callers are refused until the far caller
- * has had time to try again. Callers at several distances go in the order in which they first lost. A turn only ever refuses, so it cannot let a late change in.
+ * has had time to try again. Callers at several distances go in the order in which they first lost.
+ * A turn only ever refuses, so it cannot let a late change in.
  */
 public final class FairTickets {
   private static final long MS = 1_000_000;
@@ -31,7 +32,8 @@ public final class FairTickets {
    * @param sinceNanos when those callers began to lose
    * @param rivalNanos the age of the oldest younger ticket that has been used meanwhile, or 0
    */
-  private record Loss(long sinceNanos, long atNanos, long ageNanos, long rivalNanos, long turnNanos) {
+  private record Loss(
+      long sinceNanos, long atNanos, long ageNanos, long rivalNanos, long turnNanos) {
     /** An attempt takes two round trips. Near callers that only collide must not wait long. */
     static long longestGapNanos(long ageNanos) {
       return 3 * ageNanos + Math.min(25 * ageNanos, PAUSE_NANOS);
@@ -105,7 +107,10 @@ public final class FairTickets {
     }
     losses.remove(own);
     if (refusal != null && ageNanos > 0) {
-      losses.add(own == null ? new Loss(nowNanos, nowNanos, ageNanos, 0, 0) : own.again(ageNanos, nowNanos));
+      losses.add(
+          own == null
+              ? new Loss(nowNanos, nowNanos, ageNanos, 0, 0)
+              : own.again(ageNanos, nowNanos));
     } else if (own != null && ageNanos < own.ageNanos()) {
       losses.add(own.afterUseOf(ageNanos));
     }
