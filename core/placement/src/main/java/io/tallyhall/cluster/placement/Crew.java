@@ -97,6 +97,10 @@ record Crew(
     return servers;
   }
 
+  boolean hasOutgrownItsSet() {
+    return serversForLoad() > voters;
+  }
+
   /** Whether it is split, and needs more servers than its home has. */
   boolean isWide() {
     return !isUnsplit() && servers() > voters;
@@ -115,7 +119,7 @@ record Crew(
     } else if (needed <= voters || width <= 1.0 / needed + ROUNDING) {
       return Need.CHOICE;
     }
-    return serversForLoad() > voters ? Need.LOAD : Need.ORDER;
+    return hasOutgrownItsSet() ? Need.LOAD : Need.ORDER;
   }
 
   Parts.Terms terms(ReplicaView slice, double most, Need need) {

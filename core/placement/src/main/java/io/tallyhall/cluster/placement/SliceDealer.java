@@ -228,9 +228,7 @@ final class SliceDealer {
 
   /** Copies slow a busy node's calls, so they are hurried only if its set cannot go on. */
   private static int copiesAtOnce(Crew crew) {
-    return crew.isWarm() && crew.serversForLoad() == crew.voters()
-        ? GENTLE_COPIES_AT_ONCE
-        : COPIES_AT_ONCE;
+    return crew.isWarm() && !crew.hasOutgrownItsSet() ? GENTLE_COPIES_AT_ONCE : COPIES_AT_ONCE;
   }
 
   private boolean isMovable(ReplicaView slice) {
@@ -264,7 +262,7 @@ final class SliceDealer {
   /** Two slices for each server even out over a cluster that has fewer than the load asks for. */
   private boolean cutFiner(Crew crew, List<ReplicaView> movable, boolean anyway) {
     double widest =
-        crew.serversForLoad() > crew.voters()
+        crew.hasOutgrownItsSet()
             ? Math.max(crew.mostWidth(), Crew.evenPart(site) + Crew.ROUNDING) / 2
             : 1;
     boolean cut = false;
@@ -297,7 +295,7 @@ final class SliceDealer {
         takers,
         movable,
         ANY_PART,
-        (_, node) -> fitness.isFarDearer(own, node.load()) ? own.fullness() : -1,
+        (_, node) -> fitness.isFarDearer(own, node.load()) ? own.fullness() : SliceTakers.NO_ROOM,
         then);
   }
 

@@ -21,6 +21,8 @@ final class SliceTakers {
    */
   record Copy(MemberLoad taker, long from, Offer offer, boolean hasRoom) {}
 
+  static final double NO_ROOM = -1;
+
   /** Of a node's capacity. */
   private static final double ROOMY = 0.75;
 
@@ -73,7 +75,10 @@ final class SliceTakers {
     double share = share(offer.giver());
     double otherWork =
         load.leading() - framePerCall(crew.part(widths.of(follower.member().id())).rate());
-    return need == Need.CHOICE && load.price() * otherWork > share / 2 ? share : Double.MAX_VALUE;
+    if (need != Need.CHOICE || load.price() * otherWork <= share / 2) {
+      return Double.MAX_VALUE;
+    }
+    return Fitness.at(site).isQuick(load) ? share : NO_ROOM;
   }
 
   /**
@@ -103,13 +108,14 @@ final class SliceTakers {
                 : need == Need.LOAD || hasRoom.test(node) ? -widthWith(slice, node) : 0;
     Predicate<MemberLoad> sharesASet =
         node -> need != Need.CHOICE && parts.followsATaker(node.member().id(), crew.home());
+    boolean hasOutgrownItsSet = crew.hasOutgrownItsSet();
     return offers.takers().stream()
         .filter(node -> offer.suits(node.load()) && !offers.seemsFull(node.member().id()))
         .filter(node -> widthWith(slice, node) <= most)
         .filter(node -> need != Need.CHOICE || hasRoom.test(node))
         .filter(node -> need == Need.LOAD || isInThisLane(node))
         .filter(node -> lastResort || !fitness.isClearlyWorse(node.load(), own))
-        .filter(node -> lastResort || need == Need.LOAD || fitness.isQuick(node.load()))
+        .filter(node -> lastResort || hasOutgrownItsSet || fitness.isQuick(node.load()))
         .filter(node -> relocations.placeFor(node.member(), slice) != Peers.NOBODY)
         .min(
             Comparator.comparing(fits.negate()::test)
