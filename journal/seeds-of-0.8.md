@@ -154,3 +154,24 @@ A stopped leader now tells the voters that do not count that it has stopped, and
 Going by the replica's own stop would have needed no message, but it fails on the first node of the upgrade that mends the bug.
 The two seeds were replayed with the message held back until their last step, so that they reached the same state.
 `StoppedReplicaTest.aNodeThatRebootsBesideALostOneBecomesReadyWhileItsRangeIsStopped` fails without the change.
+
+## The hunts on `f22d6ed1e` and `263f1d94c`
+
+| Seed | What happened | Change |
+|---|---|---|
+| 950000094 of `263f1d94c` | A split workspace allowed 2 units too many as its credit expired | [Home's own keys wait too](#a-key-at-home-spent-the-size-again) |
+| 940000460 of `f22d6ed1e` | The leader of a range that had stopped everywhere restarted with damaged records. It hands over to no stopped voter and gets no snapshot, so its node was never ready | That wait is left out of readiness too. The records come with the mended release. `StoppedReplicaTest.aNodeThatLeadsAStoppedRangeWithoutItsRecordsBecomesReady` |
+| 940000321 of `f22d6ed1e` | Three nodes of one host kept the same wrong time, and one of the other two was lost. Repairs waited, as the manual says, and `status` said to set the clocks | The simulated operator knew only the other wording of that advice, and now follows both |
+
+In 940000321 the leaders with a wrong clock began a copy about once a second, and gave each up. They seem to learn a taker's clock only while it is a learner. That waste is not fixed.
+
+### A key at home spent the size again
+
+A key's `decided_at` says whether expiring credit could pay for it, and the size pays first. A slice whose clock was 34 ms ahead of home's claimed a key from just after an expiry, and home granted it since the size had room.
+Home then admitted a key of its own from just before the expiry. By their times that one had the size, so the first was paid by credit that had ended. The excess is at most what such claims took, and 0.7.0 has the same rule.
+
+Home already put off other holders' claims in that state, but its own keys never passed that check. From cluster format 8 they wait until home's clock has passed the expiry. `OvertakenExpiryTest` has the case.
+Our first guess was a commit of that morning whose title speaks of charges that go ahead of their wallets. It had not touched this rule.
+
+Home also gives out no budget in that state, since a third range with a slow clock could spend it alone. That is from reading: in our attempts at a test, home had gathered the budget first.
+A hold from before the expiry that grows or overruns in that moment is not put off, since the expiry may be waiting for it. Whether that can count the size twice is an [open lead](open-leads.md#bills).

@@ -97,6 +97,24 @@ class StoppedReplicaTest {
     assertThat(rebooted.view(RANGE).unheard()).containsExactly(5L);
   }
 
+  /** Only a leader orders the snapshot that would bring them, and no other voter can lead. */
+  @Test
+  void aNodeThatLeadsAStoppedRangeWithoutItsRecordsBecomesReady() {
+    cluster.add(1, 500);
+    poisonAll(POISON);
+    cluster.run(3_000);
+    TestNode damaged = leaderOfTheStopped();
+
+    damaged.kill();
+    var disk = damaged.machine.disk();
+    disk.list().stream().filter(name -> name.startsWith("records")).forEach(disk::delete);
+    damaged.start();
+    cluster.run(5_000);
+
+    assertThat(leaderOfTheStopped()).isSameAs(damaged);
+    cluster.await("it is ready", () -> damaged.host().isCaughtUp());
+  }
+
   /** A replica that resumes has nothing to recover, but must still catch up with its leader. */
   @Test
   void aNodeWhoseStoppedReplicaWasLeftBehindBecomesReadyAfterAKill() {

@@ -188,12 +188,23 @@ public record Wallets(Account account) {
     if (schedule == null || !schedule.isOpen()) {
       return hasLeft(limit, period);
     }
-    // Keys from after an expiry may have spent the size that it would have had first.
-    long expiryMs = requireNonNull(account.limitSet().walletOf(limit)).creditEndsAtMs();
     return hasLeft(limit, period)
         || keyMs < schedule.wallet.spanNumber()
         || !limit(limit).live()
-        || (keyMs < expiryMs && expiryMs <= schedule.latestKeyMs);
+        || isOvertaken(limit, keyMs);
+  }
+
+  /**
+   * Whether that time lies before an expiry, and home has already granted a key from after it. That
+   * key has spent size which an earlier one would have had first.
+   */
+  public boolean isOvertaken(int limit, long keyMs) {
+    WalletSchedule schedule = account.schedules.isEmpty() ? null : scheduleOf(limit(limit));
+    if (schedule == null || !schedule.isOpen()) {
+      return false;
+    }
+    long expiryMs = requireNonNull(account.limitSet().walletOf(limit)).creditEndsAtMs();
+    return keyMs < expiryMs && expiryMs <= schedule.latestKeyMs;
   }
 
   /** Of two keys in one period. Away from home, only the open span is known. */

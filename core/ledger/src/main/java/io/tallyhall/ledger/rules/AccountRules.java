@@ -168,8 +168,13 @@ final class AccountRules {
       }
       case Command.Settle settle -> accounts.edit(account).settle(settle.limitSetVersion());
       case Command.Give(_, _, HolderName peer, Units units) -> {
+        // A holder whose clock is behind would spend it on keys from before the expiry.
+        boolean isTooLate =
+            ledger.usesFormat8() && account.wallets().isOvertaken(units.budget().limit(), 0);
         return transfer(
-            account, units.budget(), own -> own.give(peer, own.isGathered() ? 0 : units.amount()));
+            account,
+            units.budget(),
+            own -> own.give(peer, own.isGathered() || isTooLate ? 0 : units.amount()));
       }
       case Command.Round(_, _, Budget budget, long round, BigInteger given) -> {
         return transfer(

@@ -20,6 +20,7 @@ import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.Claims;
 import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.ledger.state.RestoreState;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +141,8 @@ final class KeyRules {
    */
   private Outcome.@Nullable Wait reasonToWait(Account account, Position key, Ask ask) {
     long timeMs = ask.timeMs();
-    if (account.limitSet().liesInAClosedSpan(ask.limits(), timeMs)) {
+    if (account.limitSet().liesInAClosedSpan(ask.limits(), timeMs)
+        || isOvertaken(account, ask.limits(), timeMs)) {
       return Outcome.Wait.SPAN_HAS_CLOSED;
     } else if (Rulebook.of(ledger).followsASwitch(account, timeMs)) {
       return Outcome.Wait.LIMITS_HAVE_SWITCHED;
@@ -150,6 +152,13 @@ final class KeyRules {
       return Outcome.Wait.BEHIND_AN_EXPIRED_HOLD;
     }
     return null;
+  }
+
+  /** Home's clock may be behind that of a holder whose claim it has granted. */
+  private boolean isOvertaken(Account account, int[] limits, long timeMs) {
+    return account.limitSet().hasWallets()
+        && ledger.usesFormat8()
+        && Arrays.stream(limits).anyMatch(limit -> account.wallets().isOvertaken(limit, timeMs));
   }
 
   private boolean isFreeHere(Account account, Use use, int[] limits, Cost cost, long timeMs) {

@@ -524,7 +524,7 @@ public final class ReplicaHost {
   private Stream<LocalReplica> unsettled() {
     return maintenance.tended().stream()
         .filter(replica -> !replica.isOnlyAskedAbout() && !maintenance.hasSettled(replica))
-        .filter(replica -> !StoppedReplicas.isKeptRecovering(replica));
+        .filter(replica -> !stops.awaitsAMendedRelease(replica));
   }
 
   public KnownLives lives() {

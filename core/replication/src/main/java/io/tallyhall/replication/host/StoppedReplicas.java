@@ -66,14 +66,20 @@ final class StoppedReplicas {
   }
 
   /**
-   * Whether the replica waits to hear from a member that its leader cannot remove, since the range
-   * has stopped. If that member is lost, only a mended release ends the wait.
+   * Whether what the replica lacks may come only with a mended release. A stopped leader gets no
+   * snapshot for its damaged records, and removes no lost member that a follower waits to hear.
    */
-  static boolean isKeptRecovering(LocalReplica replica) {
-    RecoveryWait wait = replica.raft().recoveryWait();
+  boolean awaitsAMendedRelease(LocalReplica replica) {
+    Raft raft = replica.raft();
+    if (raft.leader() == host.self()) {
+      return replica.isStopped()
+          && raft.membership().voters().stream().anyMatch(replica::isStoppedOn)
+          && !hasAnAbleVoter(replica);
+    }
+    RecoveryWait wait = raft.recoveryWait();
     return wait != null
         && wait.reason() == RecoveryWait.Reason.UNHEARD_VOTERS
-        && replica.isStoppedOn(replica.raft().leader());
+        && replica.isStoppedOn(raft.leader());
   }
 
   private void tellOfStop(long group, long node) {

@@ -85,12 +85,16 @@ final class Runbook {
           new AdminRequest.ReadStatus(),
           reply -> {
             if (reply instanceof AdminReply.Health health
-                && health.risks().stream().anyMatch(risk -> risk.endsWith("check the clocks"))) {
+                && health.risks().stream().anyMatch(Runbook::advisesSettingClocks)) {
               world.reached("the operator set clocks that were no minority");
               machines.forEach(machine -> machine.setClockJump(0));
             }
           });
     }
+  }
+
+  private static boolean advisesSettingClocks(String risk) {
+    return risk.endsWith("check the clocks") || risk.endsWith("set their clocks");
   }
 
   /** After a power cut everywhere, a wrong clock beside a lost machine can leave only ties. */
