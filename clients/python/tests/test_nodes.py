@@ -78,6 +78,31 @@ def test_a_request_outlives_a_short_timeout_until_its_node_falls_silent(
     assert moved.node != nodes.own
 
 
+@pytest.mark.parametrize(("trip", "send_by"), [(0.04, 0.05), (2.0, 0.025)])
+def test_an_impatient_call_waits_only_while_a_round_trip_fits(
+    monkeypatch: pytest.MonkeyPatch, trip: float, send_by: float
+) -> None:
+    batcher, clock = Batcher(Nodes(URLS), 0.1), [0.0]
+    monkeypatch.setattr("time.monotonic", lambda: clock[0])
+
+    def check() -> tuple[float, batch.Batch]:
+        call = Call("check", "POST", (), {"workspace": "w"})
+        attempt = entry.Attempt(call, "{}", {}, clock[0] + 0.09, clock[0] + 0.1, False)
+        attempt.waiter = Future[Answer]()
+        batcher.add(attempt)
+        sent = batcher.take()
+        assert sent
+        return attempt.send_by - clock[0], sent
+
+    for _ in range(100):
+        _, sent = check()
+        clock[0] += trip
+        batcher.ended(sent, None)
+    assert check()[0] == pytest.approx(0.09), "nothing is under way, so it leaves at once"
+    clock[0] += 0.01
+    assert check()[0] == pytest.approx(send_by, rel=0.01)
+
+
 def test_a_node_that_decides_nothing_is_left_even_for_a_silent_one() -> None:
     nodes = Nodes(URLS[:2])
     nodes.fell_silent(silent := nodes.current, 0)

@@ -60,6 +60,39 @@ for (const [op, timeouts] of Object.entries({ charge: [2_250], reserve: [2_250, 
   });
 }
 
+for (const [tripMs, sendByMs] of [
+  [40, 50],
+  [2_000, 25],
+]) {
+  test(`a call waits for ${sendByMs} ms of 100 if a round trip takes ${tripMs}`, async (t) => {
+    let now = 0;
+    t.mock.method(performance, "now", () => now);
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    let respond;
+    const exchange = () =>
+      new Promise((resolve) => {
+        respond = resolve;
+      });
+    const http = { exchange, headers: {}, logins: new Map() };
+    const batcher = new Batcher(new Nodes("http://a"), http, 100);
+    const call = { op: "check", method: "POST", body: { workspace: "w" } };
+    const check = async () => {
+      const attempt = { call, content: "{}", sendBy: now + 90, deadline: now + 100, timeouts: 0 };
+      batcher.add(Object.assign(attempt, { end: () => {} }));
+      await new Promise(setImmediate);
+      return Math.round(attempt.sendBy - now);
+    };
+
+    for (let trip = 0; trip < 100; trip++) {
+      await check();
+      now += tripMs;
+      respond();
+      await new Promise(setImmediate);
+    }
+    assert.deepEqual([await check(), await check()], [90, sendByMs]);
+  });
+}
+
 test("a client goes back to its own node only once that is ready", async (t) => {
   let [now, isReady] = [100, false];
   t.mock.method(performance, "now", () => now);

@@ -8,7 +8,7 @@ import type { Exchange, Outgoing } from "./exchange.js";
 const NDJSON = "application/x-ndjson";
 const EPOCH = "tallyhall-epoch";
 /** A client with a shorter timeout does not hang up when that has passed. */
-const SHORT_TIMEOUT_MS = 1_000;
+export const SHORT_TIMEOUT_MS = 1_000;
 
 export interface Http {
   exchange: Exchange;

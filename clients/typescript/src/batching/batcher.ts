@@ -2,13 +2,14 @@ import { resolvesDoubt } from "../doubt.js";
 import type { Nodes } from "../nodes.js";
 import { type AnyAnswer, isUndecided } from "../replies.js";
 import { isDecision, isFinishOnly, joinKeyOf } from "../request.js";
-import { Batch, type Http, headersFor } from "./batch.js";
+import { Batch, type Http, headersFor, SHORT_TIMEOUT_MS } from "./batch.js";
 import { type Attempt, drop, Entry } from "./entry.js";
 import { getsLonger, Patience } from "./patience.js";
 import { Window } from "./window.js";
 
 const MAX_BATCH_SIZE = 500;
 const MAX_UNSENT = 500_000;
+const ROUND_TRIPS_REMEMBERED = 8;
 const PROBE_MS = 2_000;
 
 /** Looking for expired attempts visits them all, so it is done less often when there are many. */
@@ -35,6 +36,7 @@ export class Batcher {
   readonly #underWay = new Set<Batch>();
   #sweepAt = Number.POSITIVE_INFINITY;
   #noSweepBefore = 0;
+  #roundTripMs = 0;
   #flushIsNear = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -47,6 +49,12 @@ export class Batcher {
 
   readonly add = (attempt: Attempt): void => {
     const { call } = attempt;
+    if (this.#clientTimeoutMs < SHORT_TIMEOUT_MS && this.#underWay.size > 0) {
+      // An answer that comes too late is work lost, which would keep the next one late too.
+      const leftMs = attempt.deadline - performance.now();
+      const keptBackMs = Math.min(this.#roundTripMs * 1.25, leftMs * 0.75);
+      attempt.sendBy = Math.min(attempt.sendBy, attempt.deadline - keptBackMs);
+    }
     this.#sweepAt = Math.min(this.#sweepAt, attempt.sendBy);
     this.#flushSoon();
     const joinKey = joinKeyOf(call);
@@ -130,7 +138,13 @@ export class Batcher {
     for (const { workspace } of entries) {
       unanswered.set(workspace, (unanswered.get(workspace) ?? 0) + 1);
     }
+    let hasAnswer = false;
     const batch: Batch = new Batch(entries, node, this.#clientTimeoutMs, (entry, answer) => {
+      if (!hasAnswer) {
+        hasAnswer = true;
+        const tookMs = performance.now() - batch.sentAt;
+        this.#roundTripMs += (tookMs - this.#roundTripMs) / ROUND_TRIPS_REMEMBERED;
+      }
       const left = (unanswered.get(entry.workspace) ?? 0) - 1;
       unanswered.set(entry.workspace, left);
       this.#answered(entry, answer, batch);

@@ -18,7 +18,7 @@ _NDJSON = "application/x-ndjson"
 # A little more than the 2 s after which a node answers that it could not decide.
 _MAX_SECONDS = 2.25
 # In seconds. A client with a shorter timeout does not hang up when that has passed.
-_SHORT_TIMEOUT = 1.0
+SHORT_TIMEOUT = 1.0
 # By a call's earlier timeouts. One means a silent node, but more mean a node beside a far leader.
 _GROWTH = (1, 1, 3, 9)
 
@@ -42,6 +42,7 @@ class Batch:
         self.window, self.entries, self.node = window, entries, node
         self._nodes = nodes
         self.sent_at = now
+        self.has_answer = False
         self.unanswered = dict(enumerate(entries))
         self.unanswered_by_workspace = Counter(entry.workspace for entry in entries)
         self.deadline = max(attempt.deadline for entry in entries for attempt in entry.attempts)
@@ -49,7 +50,7 @@ class Batch:
         self.timeout = _MAX_SECONDS * growth_after(timeouts)
         # Hanging up would cost a connection, whose handshake may never fit in such a timeout.
         call = entries[0].call
-        self.outlives_attempts = client_timeout < _SHORT_TIMEOUT and (
+        self.outlives_attempts = client_timeout < SHORT_TIMEOUT and (
             call.is_decision or call.is_read
         )
         if self.outlives_attempts:

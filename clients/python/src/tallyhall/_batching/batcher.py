@@ -5,7 +5,7 @@ import time
 from collections import deque
 
 from tallyhall._answers import Answer
-from tallyhall._batching.batch import Batch, Probe, growth_after
+from tallyhall._batching.batch import SHORT_TIMEOUT, Batch, Probe, growth_after
 from tallyhall._batching.entry import Attempt, Entry
 from tallyhall._batching.window import Window
 from tallyhall._nodes import Nodes
@@ -13,6 +13,7 @@ from tallyhall._replies import NETWORK_ERRORS
 
 MAX_BATCH_SIZE = 500
 MAX_UNSENT = 500_000
+_ROUND_TRIPS_REMEMBERED = 8
 
 # Looking for expired attempts visits them all, so it is done less often when there are many.
 _SWEEP_SECONDS = 0.025
@@ -33,6 +34,7 @@ class Batcher:
         self._to_copy: deque[tuple[float, Attempt]] = deque()
         self._joinable: dict[object, Entry] = {}
         self._under_way: set[Batch] = set()
+        self._round_trip = 0.0
         self._sweep_at = math.inf
         self._no_sweep_before = 0.0
 
@@ -44,6 +46,11 @@ class Batcher:
 
     def add(self, attempt: Attempt) -> None:
         call = attempt.call
+        if self._client_timeout < SHORT_TIMEOUT and self._under_way:
+            # An answer that comes too late is work lost, which would keep the next one late too.
+            left = attempt.deadline - time.monotonic()
+            kept_back = min(self._round_trip * 5 / 4, left * 3 / 4)
+            attempt.send_by = min(attempt.send_by, attempt.deadline - kept_back)
         if attempt.send_by < self._sweep_at:
             self._sweep_at = attempt.send_by
         join_key = call.join_key
@@ -143,6 +150,10 @@ class Batcher:
             self.add(attempt)
 
     def _release(self, batch: Batch, entry: Entry) -> None:
+        if not batch.has_answer:
+            batch.has_answer = True
+            took = time.monotonic() - batch.sent_at
+            self._round_trip += (took - self._round_trip) / _ROUND_TRIPS_REMEMBERED
         counts = batch.unanswered_by_workspace
         counts[entry.workspace] = left = counts[entry.workspace] - 1
         if not left:

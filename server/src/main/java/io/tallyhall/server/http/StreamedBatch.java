@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class StreamedBatch implements Consumer<CallResult> {
   private static final long LINGER_NANOS = 6_000_000;
 
-  /** A thread that is short of room cannot afford several writes for each batch. */
+  /** A thread that is short of room cannot afford several writes for each small batch. */
   private static final int LINGER_ROUNDS = 2;
+
+  private static final int SMALL_BATCH = 32;
 
   private static final AsciiString TYPE = AsciiString.cached("application/x-ndjson");
   private static final Pattern ACCEPTS =
@@ -31,12 +33,14 @@ final class StreamedBatch implements Consumer<CallResult> {
 
   private final HttpCall call;
   private final List<CallResult> unwritten = new ArrayList<>();
+  private final int lingerRounds;
   private int missing;
   private @Nullable Future<?> flush;
 
   StreamedBatch(HttpCall call, int size) {
     this.call = call;
     this.missing = size;
+    this.lingerRounds = size <= SMALL_BATCH ? LINGER_ROUNDS : 0;
     if (size == 0) {
       call.reply(takeLines());
     }
@@ -53,7 +57,7 @@ final class StreamedBatch implements Consumer<CallResult> {
     if (--missing == 0) {
       finish();
     } else if (flush == null) {
-      long lingerNanos = Math.max(LINGER_NANOS, LINGER_ROUNDS * call.responder().roundNanos());
+      long lingerNanos = Math.max(LINGER_NANOS, lingerRounds * call.responder().roundNanos());
       flush = call.responder().after(lingerNanos, this::flush);
     }
   }

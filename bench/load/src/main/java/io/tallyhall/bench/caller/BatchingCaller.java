@@ -27,16 +27,23 @@ public final class BatchingCaller implements Caller {
   private static final long DELAY_PER_BATCH_NANOS = 4_000_000;
   private static final long MAX_DELAY_NANOS = 100_000_000;
 
+  private static final long SHORT_TIMEOUT_MS = 1_000;
+  private static final int ROUND_TRIPS_REMEMBERED = 8;
+
+  private record Unsent(Attempt attempt, long sendBy) {}
+
   /** A workspace's unsent decisions, and the number of batches in which it has unanswered ones. */
   private static final class Workspace {
-    final Deque<Attempt> settlements = new ArrayDeque<>();
-    final Deque<Attempt> others = new ArrayDeque<>();
+    final Deque<Unsent> settlements = new ArrayDeque<>();
+    final Deque<Unsent> others = new ArrayDeque<>();
     int batches;
   }
 
   private final class Batch {
     final List<Attempt> attempts = new ArrayList<>();
     final Map<Workspace, Integer> unansweredByWorkspace = new HashMap<>();
+    private final long sentAt = System.nanoTime();
+    private boolean hasAnswer;
 
     void add(Workspace workspace, Attempt attempt) {
       workspace.batches += unansweredByWorkspace.merge(workspace, 1, Integer::sum) == 1 ? 1 : 0;
@@ -51,6 +58,10 @@ public final class BatchingCaller implements Caller {
     }
 
     private void answered(Workspace workspace) {
+      if (!hasAnswer) {
+        hasAnswer = true;
+        roundTripNanos += (System.nanoTime() - sentAt - roundTripNanos) / ROUND_TRIPS_REMEMBERED;
+      }
       if (unansweredByWorkspace.merge(workspace, -1, Integer::sum) == 0) {
         unansweredByWorkspace.remove(workspace);
         workspace.batches--;
@@ -66,6 +77,7 @@ public final class BatchingCaller implements Caller {
   private final Set<Workspace> waiting = new LinkedHashSet<>();
   private Batch latest = new Batch();
   private long latestLeftAt;
+  private long roundTripNanos;
   private int unanswered;
   private int unsent;
   private boolean flushScheduled;
@@ -85,8 +97,9 @@ public final class BatchingCaller implements Caller {
     }
     Workspace workspace = workspaces.computeIfAbsent(decide.workspace(), _ -> new Workspace());
     boolean settles = decide.op().settles() || decide.op() == Op.RECORD || decide.finishOnly();
+    Attempt attempt = Attempt.of(request, timeoutMs, listener);
     (settles ? workspace.settlements : workspace.others)
-        .add(Attempt.of(request, timeoutMs, listener));
+        .add(new Unsent(attempt, attempt.timeoutAt() - keptBackNanos(timeoutMs)));
     waiting.add(workspace);
     unsent++;
     flushSoon();
@@ -102,6 +115,13 @@ public final class BatchingCaller implements Caller {
   @Override
   public void close() {
     http.close();
+  }
+
+  /** An impatient call is sent only while a round trip and a quarter still fits. */
+  private long keptBackNanos(long timeoutMs) {
+    return timeoutMs < SHORT_TIMEOUT_MS && unanswered > 0
+        ? Math.min(roundTripNanos * 5 / 4, TimeUnit.MILLISECONDS.toNanos(timeoutMs) * 3 / 4)
+        : 0;
   }
 
   private void flushSoon() {
@@ -159,11 +179,12 @@ public final class BatchingCaller implements Caller {
     return batch;
   }
 
-  private void take(Workspace workspace, Deque<Attempt> queue, Batch batch, long now) {
+  private void take(Workspace workspace, Deque<Unsent> queue, Batch batch, long now) {
     while (!queue.isEmpty() && batch.attempts.size() < MAX_BATCH) {
-      Attempt attempt = queue.removeFirst();
+      Unsent next = queue.removeFirst();
+      Attempt attempt = next.attempt();
       unsent--;
-      if (attempt.isOverdue(now)) {
+      if (now - next.sendBy() > 0) {
         attempt.listener().answered(Link.NEVER_SENT);
       } else {
         batch.add(workspace, attempt);
