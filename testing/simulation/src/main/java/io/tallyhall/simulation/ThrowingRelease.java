@@ -87,7 +87,7 @@ final class ThrowingRelease {
         nemesis.restartEverything();
         demandThatOtherRangesGoOn();
       }
-      backups.runOnceHealed(machine -> machine.isReady() || inheritsAWaitingRange(machine));
+      backups.runOnceHealed(this::isAsReadyAsItCanBe);
       if (stoppedGroups().size() != 1) {
         throw new Violation("containment", "one entry has stopped " + stoppedGroups());
       }
@@ -120,8 +120,15 @@ final class ThrowingRelease {
         });
     // A node on a new disk is ready only once each replica of the old one has been rebuilt.
     if (cluster.goneIdentities().isEmpty()) {
-      progress.demand("getting ready beside a stopped range", cluster::isReady);
+      // The operator may yet empty a disk, if it is from before an adoption.
+      progress.demand(
+          "getting ready beside a stopped range",
+          () -> cluster.machinesInService().stream().allMatch(this::isAsReadyAsItCanBe));
     }
+  }
+
+  private boolean isAsReadyAsItCanBe(Machine machine) {
+    return machine.isReady() || inheritsAWaitingRange(machine);
   }
 
   /** The stopped range's, and those of a neighbour that it was about to absorb. */
