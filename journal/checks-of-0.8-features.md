@@ -47,3 +47,53 @@ Each has a test that now passes. The first four were seen to fail before their f
 - A pooler in front of PostgreSQL, or TLS to it.
 - Holds that outlast a whole period, and over 1,000 expiries in one.
 - A salvage on real processes, traces, and the example API.
+
+## A second check: the month's end, default copies, whole copies, backups and members
+
+Another model, which had written none of these, checked them at a load of 35 to 60.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Acknowledged keys were lost with one disk, while a second node was behind and a third was full. `FullNodeTest` shows it. | A replica that had missed a split gave up all the records within its old bounds, each time that its copy did not fit. A range that had been split from it had caught up there, and voted. | It leaves out the positions of later owners. |
+| A customer who went to a larger plan at a period's end got a `low_balance` for the old size, which an automatic top-up would pay. On a real node, all 120 such customers did, also before the month's end was paced. | The new period was judged before the change was made, by a look or by the wallet's step. | No balance is judged while a change is due. |
+| A repeated DELETE of the default plan got `not_found` while some ranges still gave that plan to sign-ups. | Only `ok` waited for the copies. | `not_found` and `conflict` wait too. |
+
+The first and third were found by reading, and then shown by tests. Each test was seen to fail before its fix.
+
+### What was run
+
+For the month's end, 250 random customers with hourly, anchored limits sent the same 8,500 calls to two clusters. They passed two period ends, with most calls in the 35 s before and the 15 s after, and 1,000 to 4,000 other workspaces fell due just ahead of them.
+They cut, deleted and replaced limits, changed plans and anchors at once and from an instant, granted, took back, refunded and purged.
+
+| Run | Result |
+|---|---|
+| One node, against the commit before the month's end was paced | No answer or invoice differed. |
+| The same on three nodes, with splits, and a kill before each end | None differed. |
+| The same with a backup in each last minute, restored after the end | None differed. |
+| Two new nodes and one of 0.7.0, with kills, against 0.7.0 | None differed. |
+| One node against 0.7.0, without the fields that 0.8.0 adds | Thirty customers had further rows, all of deleted limits without work. |
+| Charges of 90% of the size just after the end, with credit or rollover still to move | No false threshold or balance. |
+| 1,500 raises of a soft limit that were due 1 s before the end | Each `final` alert equalled the invoice. |
+| 11,300 sign-ups on five nodes beside 55 changes of the default, while pairs of nodes were frozen or killed | None got a plan older than the last acknowledged change. 566 were allowed while the plans were away. |
+| `backup --every 1` twice, with about 70,000 keys each time, scarce split budgets, splits, merges, kills and freezes of nodes, and a second command. One run had no proofs, and the other a disk that filled up during proofs. | After the restore, no key from before the backup's stated time was missing or changed. In the run with proofs, every `used` and `held` also equalled the sum of its keys. |
+| 79,200 overrides in bulk and 132 lists of 704 members, through splits and kills; 25 malformed calls and nine files | All equalled a model. Bad input changed nothing. |
+| `feed --into` with 60,000 rows of 64 meters, odd text, two followers on one cursor, and a role with three connections | Every row came once, within the usual heap. The second follower and the role got clear errors. |
+
+The alerts of 5 to 22 customers differed in each run. Most had only another `next_limit` or `deleted`, which are as of the alert's time. Two kinds remain, and both were seen only after an outage or a leap of the clock:
+
+- If credit expires within a period, and the expiry is worked off after that period's end, a threshold that only the expiry reaches is not sent.
+- If a plan that was due in an outage turns a limit's alerts on or off, a period without work may gain or lose its `final` alert.
+
+A node that has missed a split cannot vote for the new ranges until it has heard from both peers. So if it returns as another node goes down, those ranges wait for that node, as `status` says.
+
+### Wrong guesses
+
+- **That a paced change could follow its period's `final` alert.** A period with a change due has no limit yet, and so is not judged.
+- **That a charge ahead of its wallet would be judged against the size alone.** The same rule covers it.
+- **That a copy under way could rely on files that are given up.** Any loss ends every copy on the node.
+
+### What was not tried
+
+- Periods of a minute, moves of replicas, and a restore with logs around a period's end.
+- A kill of the backup command itself, `--part` with `--every`, `--keep-hours 0`, and a salvage over quick rounds.
+- Limited tokens on the bulk call, lists during a purge, a pooler, and the console.

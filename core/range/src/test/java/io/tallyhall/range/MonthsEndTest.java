@@ -5,6 +5,12 @@ import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.ChangeTerms;
+import io.tallyhall.api.Alert;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
@@ -98,6 +104,41 @@ class MonthsEndTest {
     assertThat(usage.limits().getFirst().limit()).isEqualTo(200);
     assertThat(ledger().holds().size()).isZero();
     assertThat(due()).isGreaterThan(200);
+  }
+
+  @Test
+  void aPeriodIsNotToldAsFinalBeforeAChangeThatWasDueInIt() {
+    LimitSpec soft = MONTHLY.withSoft(true).withAlertAt(80);
+    List<Alert> alerts = raiseAllFrom(END_MS - 1, soft, 150);
+
+    assertThat(alerts)
+        .filteredOn(alert -> alert.type() == Alert.Type.FINAL)
+        .hasSameSizeAs(NAMES)
+        .allMatch(alert -> alert.usage().used() == 150 && alert.usage().overage() == 0);
+  }
+
+  @Test
+  void aNewPeriodsBalanceIsNotJudgedByThePlanThatEndedWithTheLast() {
+    List<Alert> alerts = raiseAllFrom(END_MS, MONTHLY.withRollover(10).withAlertBelow(200), 1);
+
+    assertThat(alerts).filteredOn(alert -> alert.type() == Alert.Type.LOW_BALANCE).hasSameSizeAs(NAMES).allMatch(alert -> alert.raisedAtMs() < END_MS);
+  }
+
+  /** Each is charged, and goes from 100 to 1,000 at that instant. Returns the alerts. */
+  private List<Alert> raiseAllFrom(long fromMs, LimitSpec spec, long work) {
+    List<Alert> alerts = new ArrayList<>();
+    rig.receiver = (alert, taken) -> taken.accept(alerts.add(alert));
+    putAll(spec);
+    decided(rig, PlanChange.put(Plan.of("big", new PlanLimit("tokens", spec, 1_000)), false, 0));
+    var raise = new WorkspaceChange.Put(PlansTest.EDIT.onPlan("big"), fromMs);
+    for (String name : NAMES) {
+      charge(name, work);
+      decided(rig, new WorkspaceChange(name, raise, ChangeTerms.of(0)));
+    }
+    rig.pass(1_000);
+    rig.skipTo(END_MS - 1_000);
+    rig.passWithoutRest(3_000);
+    return alerts;
   }
 
   private void putAll(LimitSpec spec) {

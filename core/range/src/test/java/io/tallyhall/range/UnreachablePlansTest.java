@@ -56,4 +56,20 @@ class UnreachablePlansTest {
     rig.delivers = _ -> false;
     assertThat(rig.charge("k", 50).status()).isEqualTo(Status.DENIED);
   }
+
+  @Test
+  void aRepeatedDeletionFindsThePlanGoneOnlyOnceNoRangeGivesIt() {
+    rig.ask(PlanChange.put(FREE, true, 0));
+    rig.delivers = _ -> false;
+    rig.send(PlanChange.delete(FREE.name(), 0));
+    rig.pass(5_000);
+
+    List<Answer> answers = rig.send(PlanChange.delete(FREE.name(), 0));
+    rig.pass(5_000);
+    assertThat(answers).extracting(Answer::status).containsExactly(Status.UNKNOWN);
+
+    rig.delivers = _ -> true;
+    rig.pass(300);
+    assertThat(rig.ask(PlanChange.delete(FREE.name(), 0)).status()).isEqualTo(Status.NOT_FOUND);
+  }
 }

@@ -290,8 +290,10 @@ public class AlertRules {
 
   private AlertWatch tellBalance(AlertWatch watch, Limit limit, LimitUsage row) {
     Allotment pool = home.peek(watch.budget());
+    // A change that is due may have replaced this balance, and a receiver may pay for the alert.
     if (limit.spec().extras().lowBalance() == 0
         || !limit.live()
+        || home.changeDueAtMs() <= nowMs
         || !pool.period().contains(nowMs)) {
       return watch;
     }

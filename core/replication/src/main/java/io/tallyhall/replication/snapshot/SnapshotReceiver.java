@@ -185,7 +185,8 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
 
   /**
    * A whole copy need not fit beside the records that it replaces. The range has committed an entry
-   * that this replica lacks, so a majority without it has all that it gives up.
+   * that this replica lacks, so a majority without it has all that it gives up. That says nothing
+   * of a range which has been split from it since, and may have caught up here.
    */
   @Override
   public void makeRoomFor(long group, SnapshotHeader header) {
@@ -196,7 +197,8 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
         && header.recordsAfter() == 0
         && header.last().index() > replica.raft().lastIndex()
         && host.peers().allReadFormat6()) {
-      host.records().giveUp(own);
+      long generation = requireNonNull(replica.state()).config().generation();
+      replicas.ofLaterOwners(own, generation).gapsIn(own).forEach(host.records()::giveUp);
     }
   }
 

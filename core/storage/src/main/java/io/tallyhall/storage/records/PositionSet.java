@@ -56,7 +56,7 @@ public record PositionSet(List<Bounds> stretches) {
     return parts;
   }
 
-  List<Bounds> gapsIn(Bounds bounds) {
+  public List<Bounds> gapsIn(Bounds bounds) {
     return complement().within(bounds);
   }
 

@@ -10,6 +10,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
@@ -127,7 +128,8 @@ class FullNodeTest {
 
   @Test
   void aNodeOverHalfFullCatchesUpThoughItsPeersHaveRestarted() {
-    Machine small = returnTwoThirdsFullToRestartedPeers();
+    Machine small = leaveBehindTwoThirdsFull();
+    returnToRestartedPeers(small);
 
     assertThat(status().underReplicated()).isZero();
     assertThat(status().state()).isEqualTo("healthy");
@@ -137,15 +139,50 @@ class FullNodeTest {
     assertThat(charge(100)).isEqualTo(100);
   }
 
-  private Machine returnTwoThirdsFullToRestartedPeers() {
-    Machine small = leaveBehindTwoThirdsFull();
+  /** The replica that missed the split still takes the new range's positions for its own. */
+  @Test
+  void aReplicaThatDoesNotFitGivesUpNoRecordsOfARangeThatWasSplitFromIt() {
+    start();
+    String neighbour = workspaceJustAboveTheShop();
+    ask(new Request.PutLimit(neighbour, "t", LimitSpec.of("t", PeriodKind.YEAR), 999, null, 1));
+    Machine small = shrink(2, "index_memory");
+    small.kill();
+    admin(new AdminRequest.Split(neighbour, 1, true, 0), AdminReply.Ranges.class);
+    charge(MORE_THAN_FIT);
+    returnToRestartedPeers(small);
+    cluster.machines().get(1).kill();
+    world.runFor(5 * SECOND);
+    List<Request> charges =
+        IntStream.range(0, 500).<Request>mapToObj(i -> decide(Op.CHARGE, neighbour, "n" + i)).toList();
+    assertThat(charges).allMatch(charge -> ask(charge).status() == Status.ALLOWED);
+
+    world.runUntil(() -> recordsOn(small) < charges.size() / 2, 60 * SECOND);
+    cluster.machines().get(0).retire();
+    cluster.machines().get(1).start();
+    world.runFor(20 * SECOND);
+
+    assertThat(ask(charges.getFirst()).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  private static String workspaceJustAboveTheShop() {
+    long shop = Position.home(SHOP).workspace();
+    return IntStream.range(0, 1_000)
+        .mapToObj(i -> "neighbour-" + i)
+        .min(Comparator.comparing(it -> Position.home(it).workspace() - shop, Long::compareUnsigned))
+        .orElseThrow();
+  }
+
+  private static long recordsOn(Machine machine) {
+    return requireNonNull(machine.process()).node().stats().records().records();
+  }
+
+  private void returnToRestartedPeers(Machine small) {
     for (Machine peer : cluster.machines().subList(0, 2)) {
       peer.stopCleanly(peer::start);
       world.runFor(15 * SECOND);
     }
     small.start();
     world.runFor(30 * SECOND);
-    return small;
   }
 
   @ParameterizedTest
@@ -320,8 +357,12 @@ class FullNodeTest {
   }
 
   private Request.Decide decide(Op op, String key) {
+    return decide(op, SHOP, key);
+  }
+
+  private Request.Decide decide(Op op, String workspace, String key) {
     long ttlMs = op == Op.RESERVE ? 3_600_000 : 0;
-    return new Request.Decide(op, SHOP, key, Amounts.of("t", 1), ttlMs, false, world.epochMillis());
+    return new Request.Decide(op, workspace, key, Amounts.of("t", 1), ttlMs, false, world.epochMillis());
   }
 
   private Answer ask(Request request) {
