@@ -75,7 +75,8 @@ They cut, deleted and replaced limits, changed plans and anchors at once and fro
 | Charges of 90% of the size just after the end, with credit or rollover still to move | No false threshold or balance. |
 | 1,500 raises of a soft limit that were due 1 s before the end | Each `final` alert equalled the invoice. |
 | 11,300 sign-ups on five nodes beside 55 changes of the default, while pairs of nodes were frozen or killed | None got a plan older than the last acknowledged change. 566 were allowed while the plans were away. |
-| `backup --every 1` twice, with about 70,000 keys each time, scarce split budgets, splits, merges, kills and freezes of nodes, and a second command. One run had no proofs, and the other a disk that filled up during proofs. | After the restore, no key from before the backup's stated time was missing or changed. In the run with proofs, every `used` and `held` also equalled the sum of its keys. |
+| Four runs of `backup --every 1`, with 36,000 to 74,000 keys, scarce split budgets and a second command. Between them they had splits, merges, kills and freezes of nodes, five kills of the command, and a disk that filled up during proofs. Two took no proof. | After each restore, no key from before the backup's stated time was missing or changed. Every `used` and `held` equalled the sum of its keys, in the three runs that checked that. |
+| A node with 470,000 keys and no room for a second copy, which had missed a split. It was killed four times as it caught up, three of them with a second node down. | Once it had heard from both peers, 118,000 sampled keys replayed with either of them down, and the usage was exact. |
 | 79,200 overrides in bulk and 132 lists of 704 members, through splits and kills; 25 malformed calls and nine files | All equalled a model. Bad input changed nothing. |
 | `feed --into` with 60,000 rows of 64 meters, odd text, two followers on one cursor, and a role with three connections | Every row came once, within the usual heap. The second follower and the role got clear errors. |
 
@@ -95,5 +96,5 @@ A node that has missed a split cannot vote for the new ranges until it has heard
 ### What was not tried
 
 - Periods of a minute, moves of replicas, and a restore with logs around a period's end.
-- A kill of the backup command itself, `--part` with `--every`, `--keep-hours 0`, and a salvage over quick rounds.
+- `--part` with `--every`, `--keep-hours 0`, and a salvage over quick rounds.
 - Limited tokens on the bulk call, lists during a purge, a pooler, and the console.

@@ -4,18 +4,18 @@ import static io.tallyhall.range.PlansTest.decided;
 import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhall.api.Answer;
-import io.tallyhall.api.WorkspaceChange;
-import io.tallyhall.api.PlanLimit;
-import io.tallyhall.api.PlanChange;
-import io.tallyhall.api.Plan;
-import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.Alert;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.state.LedgerState;
 import java.time.Instant;
@@ -121,7 +121,10 @@ class MonthsEndTest {
   void aNewPeriodsBalanceIsNotJudgedByThePlanThatEndedWithTheLast() {
     List<Alert> alerts = raiseAllFrom(END_MS, MONTHLY.withRollover(10).withAlertBelow(200), 1);
 
-    assertThat(alerts).filteredOn(alert -> alert.type() == Alert.Type.LOW_BALANCE).hasSameSizeAs(NAMES).allMatch(alert -> alert.raisedAtMs() < END_MS);
+    assertThat(alerts)
+        .filteredOn(alert -> alert.type() == Alert.Type.LOW_BALANCE)
+        .hasSameSizeAs(NAMES)
+        .allMatch(alert -> alert.raisedAtMs() < END_MS);
   }
 
   /** Each is charged, and goes from 100 to 1,000 at that instant. Returns the alerts. */

@@ -153,7 +153,9 @@ class FullNodeTest {
     cluster.machines().get(1).kill();
     world.runFor(5 * SECOND);
     List<Request> charges =
-        IntStream.range(0, 500).<Request>mapToObj(i -> decide(Op.CHARGE, neighbour, "n" + i)).toList();
+        IntStream.range(0, 500)
+            .<Request>mapToObj(i -> decide(Op.CHARGE, neighbour, "n" + i))
+            .toList();
     assertThat(charges).allMatch(charge -> ask(charge).status() == Status.ALLOWED);
 
     world.runUntil(() -> recordsOn(small) < charges.size() / 2, 60 * SECOND);
@@ -168,7 +170,8 @@ class FullNodeTest {
     long shop = Position.home(SHOP).workspace();
     return IntStream.range(0, 1_000)
         .mapToObj(i -> "neighbour-" + i)
-        .min(Comparator.comparing(it -> Position.home(it).workspace() - shop, Long::compareUnsigned))
+        .min(
+            Comparator.comparing(it -> Position.home(it).workspace() - shop, Long::compareUnsigned))
         .orElseThrow();
   }
 
@@ -362,7 +365,8 @@ class FullNodeTest {
 
   private Request.Decide decide(Op op, String workspace, String key) {
     long ttlMs = op == Op.RESERVE ? 3_600_000 : 0;
-    return new Request.Decide(op, workspace, key, Amounts.of("t", 1), ttlMs, false, world.epochMillis());
+    return new Request.Decide(
+        op, workspace, key, Amounts.of("t", 1), ttlMs, false, world.epochMillis());
   }
 
   private Answer ask(Request request) {
