@@ -96,3 +96,4 @@ The CPU is the same, and BoringSSL is quicker when many connect. In the run that
 the cause was not traced. The JDK's stays on the HTTP port ([the other ports](frames.md) have BoringSSL), because Netty's native engine closes both directions on a TLS 1.3 `close_notify`:
 a caller that closes its sending side loses the answer to a charge that ran. Holding that alert back, recognised by its
 length, failed its test. The library also needs a temporary folder that allows execution. The rival is `experiments/native-tls.patch`.
+The HTTP port [has BoringSSL now](http-at-scale.md#what-was-built).

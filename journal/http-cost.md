@@ -62,6 +62,12 @@ Each figure is one stretch, and stretches differ by a tenth. The first four rows
 
 On ten crowded cores a beat of 1.5 ms had seemed to give 128,000 at 52 µs against 73,000 at 90. The quiet machine did not confirm that.
 
+## On the direct socket
+
+The HTTP port has since [left Netty's write path](http-at-scale.md). Three runs in turn with the build before fell on a host that kept the VM waiting, so they show no gain: at 1,024 in flight, 174, 196 and 238 thousand calls a second against 103, 95 and 193.
+Only the last of the new build's had a quiet host. It took 79 µs a call, with a p99 of 9.9 ms, and the gate 74 µs at 236,000 a second. A batched call took 17 µs. **All three goals are still missed.**
+The kernel and sleeps are now about 45% of a single call's time on an I/O thread, and nothing else has over 10%.
+
 ## What stands in the way
 
 More I/O threads cost more for the same calls, as more lanes did. The next step is to keep a light load on few of them, which means moving connections between threads, or one link to each node for all threads.

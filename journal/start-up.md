@@ -116,4 +116,15 @@ The measured handshake probably stopped at its first delegated task, and the kep
 | **...with JSON and HTTP loaded on other threads instead** | 1.3; 1.2; 0.9 |
 | ...and the nodes' class archive too; one of its own | 1.3, 1.2, 0.9; 1.1, 1.2, 0.9 |
 
-**It takes half, so the goal is missed.** The archives save CPU but little time beside the threads, so none is used. Picocli's classes are too old a format for the cache, and the longest step left is to set up Jackson's mapper.
+That took half. The archives save CPU but little time beside the threads, so none is used. Picocli's classes are too old a format for the cache, and the longest step left is to set up Jackson's mapper.
+
+A log of class loading then showed the last class at 0.36 s, in a process that lived for 0.69. At its exit the JVM waits up to 0.3 s for threads in native code, and a virtual thread's socket leaves a poller there.
+Requests now run on platform threads. These ran in turn on three quiet cores.
+
+| | Seconds |
+|---|--:|
+| 0.7.0 | 1.65; 1.48; 1.56; 1.64 |
+| With virtual threads | 1.01; 0.98; 0.93; 0.94 |
+| **With platform threads** | 0.62; 0.52; 0.62; 0.44 |
+
+That is 0.36 of 0.7.0's time, and six later pairs gave 0.39, so **the goal is narrowly missed.** Putting the needed jars first, naming the logger's provider and compiling less each changed nothing that we could see.
