@@ -87,7 +87,7 @@ Past 16 MiB, segments now grow with the table, to 768 KiB. A checkpoint sorts a 
 | **A 32-way split, ms** | 4.7 → 3.8 | **6.6 → 9.7** |
 | Heap for a hold, of 182 bytes counted | 161 → 147 | 164 → 159 |
 
-Growing from the start made that split 12 to 18 ms, and would have slowed `hot-split.json`'s too. So small tables keep small segments.
+Growing from the start made that split 12 to 18 ms, and would have slowed `hot-split.json`'s too. So small tables kept small segments, [until cuts were spaced](cost-of-a-call.md#each-step).
 
 ## Wrong guesses
 
