@@ -157,6 +157,9 @@ The two seeds were replayed with the message held back until their last step, so
 
 ## The hunts on `f22d6ed1e` and `263f1d94c`
 
+Two of the first 1,000 seeds from 940,000,000 failed on `f22d6ed1e`, and three more before the run was stopped after about 1,600. A run from 950,000,000 on `263f1d94c` was stopped before it gave a count, with one failure.
+So no build has passed the 20,000 new seeds that a release should have, and none were run with all of these changes.
+
 | Seed | What happened | Change |
 |---|---|---|
 | 950000094 of `263f1d94c` | A split workspace allowed 2 units too many as its credit expired | [Home's own keys wait too](#a-key-at-home-spent-the-size-again) |
@@ -164,7 +167,7 @@ The two seeds were replayed with the message held back until their last step, so
 | 940000321 of `f22d6ed1e` | Three nodes of one host kept the same wrong time, and one of the other two was lost. Repairs waited, as the manual says, and `status` said to set the clocks | The simulated operator knew only the other wording of that advice, and now follows both |
 | 940001336 of `f22d6ed1e` | Beside a stopped range, the operator emptied a disk from before an adoption. Such a node [waits for the mended release](../docs/failures.md), but the simulation looked for emptied disks only before that step | The step excuses a node whose earlier identity is a member of the waiting range, as the backup's step does |
 
-Each of these passes on its build with its change. So does 940001638, which failed at the same step as the last and was not traced.
+Each of these passes on its build with its change. Seed 940001638 was not traced. It failed at the same step as the last, and passes only with that one's change.
 
 In 940000321 the leaders with a wrong clock began a copy about once a second, and gave each up. They seem to learn a taker's clock only while it is a learner. That waste is not fixed.
 
