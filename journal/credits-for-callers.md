@@ -136,6 +136,6 @@ After the restart the backlog went at up to 114,000 a second against 73,000, but
 ## What stands in the way
 
 While a round trip takes longer than the timeout, a caller that drops late answers hears no reserve at all, however the calls are ordered. That set the tail in each real run above: the median was 100 to 600 ms while the p99 was seconds.
-The caller's own pause, of up to a second, comes on top. Giving the resend the late answer would end this, but that can call an ended hold open, so it was not built.
+The caller's own pause, of up to a second, comes on top. Giving the resend the late answer would end this, but that can call an ended hold open. [A poll of the replicas](polls-of-replicas.md) has since made it safe.
 
 A router with this change must not make single attempts at older nodes under overload. They size their windows by the 500 ms that it names, and in the model that collapsed. The same holds for the Java client's `send` with a `firstSentAt` and a short timeout.

@@ -32,12 +32,19 @@ public final class Cases {
     all.put("commits of 55 ms, 10 each way, 2 s", c -> c.slow(200, 55, 10, 2000));
     all.put("capacity 120, commits of 40 ms, 2 s", c -> c.slow(120, 40, 8, 2000));
     all.put("capacity 120, 20 ms each way, 2 s", c -> c.slow(120, 20, 20, 2000));
+    all.put("commits of 80 ms, 10 each way, 2 s", c -> c.slow(200, 80, 10, 2000));
+    all.put("commits of 160 ms, 10 each way, 1 s", c -> c.slow(200, 160, 10, 1000));
+    all.put("robbed callers, capacity 120 for 1 s", c -> {
+      c.open(100, Retry.BACKOFF, 160); c.node.robbedCallersNanos = 20 * MS; c.run(2000, 135); c.node.decisionsPerMs = 120.0 / SCALE;
+      c.run(1000, 135); c.node.decisionsPerMs = 160.0 / SCALE; c.endMs = c.nowMs; c.run(3000, 135); });
+    all.put("robbed callers, frozen 200 ms", c -> { c.node.robbedCallersNanos = 20 * MS; c.hiccup(160, Trouble.FROZEN, 200); });
     all.put("storm at 250", c -> c.storm(250));
     all.put("storm at 400", c -> c.storm(400));
     all.put("capacity 60 to 20, load 31", c -> {
       c.open(100, Retry.BACKOFF, 60); c.run(2000, 31); c.node.decisionsPerMs = 20.0 / SCALE; c.run(4000, 31); c.endMs = c.nowMs; c.run(8000, 15); });
     all.put("outage of 5 s, a fifth to spare", c -> {
       c.scaled = false; c.open(250, Retry.BACKOFF, 1.25); c.callers.reserves = false; c.run(2000, 1); c.with(Trouble.MOVING, 5000, 1); c.run(16000, 1); });
+    all.keySet().removeIf(name -> !name.contains(System.getProperty("only", "")));
     all.entrySet().parallelStream().map(e -> {
       Cases c = new Cases();
       e.getValue().accept(c);
@@ -51,6 +58,9 @@ public final class Cases {
   void open(long timeoutMs, Retry retry, double capacity) {
     callers = new RetryingCallers(time, node, scaled ? 200 / SCALE : 200, timeoutMs, retry);
     callers.reserves = true;
+    node.isInACrew = Boolean.getBoolean("crew");
+    callers.way = RetryingCallers.Way.valueOf(System.getProperty("way", "SINGLE_ATTEMPT"));
+    node.callersAreOutdated = callers.way == RetryingCallers.Way.FORMER_JAVA_CHARGE;
     node.decisionsPerMs = capacity / (scaled ? SCALE : 1);
   }
 

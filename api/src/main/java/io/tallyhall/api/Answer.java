@@ -445,5 +445,8 @@ public sealed interface Answer {
   /** A time that the range has logged since the request came; 0 until the cluster has format 6. */
   record Time(long timeMs) implements Ok {}
 
+  /** One voter's word. It takes {@code majority} of them with the same {@code roster}. */
+  record Confirmation(long voter, long roster, int majority) implements Ok {}
+
   record Routes(List<Route> routes) implements Ok {}
 }

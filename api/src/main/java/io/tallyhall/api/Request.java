@@ -723,6 +723,18 @@ public sealed interface Request {
     }
   }
 
+  /**
+   * Asks any replica of that range whether a hold that was granted still stands with that expiry,
+   * as far as its own log shows. If so, it is answered by {@link Answer.Confirmation}.
+   */
+  record ConfirmHold(String workspace, Position position, long range, long expiresAtMs)
+      implements OnWorkspace {
+    public ConfirmHold {
+      Rules.checkWorkspace(workspace);
+      Rules.checkCursor(workspace, position);
+    }
+  }
+
   /** One range's workspaces from {@code position} on; answered by {@link Answer.Workspaces}. */
   record ListWorkspaces(Position position, int max, boolean withPurged) implements Request {
     public ListWorkspaces(Position position, int max) {

@@ -53,6 +53,9 @@ final class Attempt {
   /** It has joined an attempt that may have acted, so no later refusal speaks for it. */
   boolean inDoubt;
 
+  /** An earlier attempt has got its decision, so it only asks how that stands now. */
+  boolean isDecided;
+
   /** The node that is asked to pass it on to the leader. */
   @Nullable Destination relay;
 
@@ -94,13 +97,17 @@ final class Attempt {
             && deadlineNanos - beganNanos < SHORT_TIMEOUT_NANOS);
   }
 
+  boolean isPoll() {
+    return direct && request instanceof Request.ConfirmHold;
+  }
+
   boolean hasTimedOut(long nowNanos) {
     return nowNanos - deadlineNanos >= 0;
   }
 
   /** Whether it is worth sending after its timeout, since its answer can be kept for the resend. */
   boolean outlivesItsTimeout() {
-    return awaitsResend && Joins.isDecidedForGood(request);
+    return awaitsResend && !isDecided;
   }
 
   void join(Attempt original) {
@@ -115,10 +122,6 @@ final class Attempt {
     List<Attempt> taken = joined;
     joined = List.of();
     return taken;
-  }
-
-  boolean isAwaited(long nowNanos) {
-    return !hasTimedOut(nowNanos) || joined.stream().anyMatch(it -> !it.hasTimedOut(nowNanos));
   }
 
   void markOverdue() {

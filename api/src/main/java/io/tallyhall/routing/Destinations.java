@@ -5,11 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,10 @@ final class Destinations {
 
   private static final int SWEEPS_BEFORE_SILENT = 20;
   private static final int SWEEPS_BEFORE_REPLACED = 4;
+
+  /** About 100 ms. More polls would only add to what makes that node slow. */
+  private static final int SWEEPS_BEFORE_LATE_POLL = 4;
+
   private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(50);
 
   /** Spreads the handshakes of many clients that are told of a node at once. */
@@ -89,6 +96,27 @@ final class Destinations {
     }
     Destination replica = oneOf(route.replicas(), avoid);
     return replica != null ? replica : any(avoid);
+  }
+
+  /**
+   * The replicas to poll, the promptest first and else the leader last; none if they are too few.
+   */
+  List<Destination> toPoll(Route route, Predicate<String> takesPolls) {
+    connectAhead(route);
+    List<Destination> ready = new ArrayList<>();
+    for (String address : route.replicas()) {
+      Destination node = at(address);
+      if (takesPolls.test(address)
+          && usable(node, null)
+          && node.window.pollLag() < SWEEPS_BEFORE_LATE_POLL) {
+        ready.add(node);
+      }
+    }
+    ready.sort(
+        Comparator.comparingInt((Destination node) -> node.window.pollLag())
+            .thenComparing(node -> node.address.equals(route.leader())));
+    // A route's replicas may include a learner.
+    return 2 * ready.size() >= route.replicas().size() ? ready : List.of();
   }
 
   /** Two former replicas may point at each other for ever, while only the third knows better. */

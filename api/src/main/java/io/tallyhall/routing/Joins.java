@@ -1,6 +1,7 @@
 package io.tallyhall.routing;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -30,18 +31,15 @@ final class Joins {
         && first.equals(second.firstSentAt(first.firstSentAtMs()));
   }
 
-  /** Whether every decision on this call is a {@link #lastingReplay}. */
-  static boolean isDecidedForGood(Request request) {
-    return request instanceof Request.Decide call
-        && (call.op() == Op.CHARGE || call.op() == Op.RECORD);
-  }
-
-  /** What the node would have told the attempt that joined; null if only asking it can tell. */
+  /**
+   * What the node would have told the attempt that joined; null if only asking it can tell. For one
+   * that joined late it holds only if it {@link #lasts}.
+   */
   static @Nullable Answer share(Answer answer, Attempt original, Attempt joined) {
     if (answer instanceof Answer.Retry) {
       return answer;
     } else if (joined.joinedLate) {
-      return lastingReplay(joined.request, answer);
+      return replay(answer);
     }
     Answer replay = replay(answer);
     boolean isAboutAnotherAge =
@@ -50,17 +48,26 @@ final class Joins {
   }
 
   /**
-   * What a resend would be told however late it began; null if that can change. A hold's state is
-   * current, and a report may bill more after a commit.
+   * Whether a resend would be told the same however late it began. A hold's state is current, and a
+   * report may bill more after a commit.
    */
-  static @Nullable Answer lastingReplay(Request request, Answer answer) {
-    boolean mayChange =
-        (request instanceof Request.Decide call && call.op() == Op.COMMIT)
-            || (answer instanceof Answer.Allowed allowed && allowed.hold() != null);
-    return mayChange ? null : replay(answer);
+  static boolean lasts(Request request, Answer decision) {
+    return !request.settles() && openHold(decision) == null;
   }
 
-  private static @Nullable Answer replay(Answer answer) {
+  /** Whether every decision on this call {@link #lasts}. */
+  static boolean isDecidedForGood(Request request) {
+    return request instanceof Request.Decide call
+        && (call.op() == Op.CHARGE || call.op() == Op.RECORD);
+  }
+
+  static Answer.@Nullable HoldView openHold(Answer answer) {
+    Answer.HoldView hold = answer instanceof Answer.Allowed allowed ? allowed.hold() : null;
+    return hold != null && hold.state() == HoldState.OPEN ? hold : null;
+  }
+
+  /** Null unless it is a key's decision. */
+  static @Nullable Answer replay(Answer answer) {
     if (answer instanceof Answer.Allowed a) {
       return new Answer.Allowed(a.decidedAtMs(), a.hold(), true);
     } else if (answer instanceof Answer.Denied a) {

@@ -7,8 +7,8 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decisions that came after their callers' timeouts, and can never change. Each waits here for its
- * resend, which then costs the node nothing.
+ * Decisions that came after their callers' timeouts. Each waits here for its resend, which then
+ * costs the leader nothing.
  */
 final class KeptAnswers {
   /** Twice the longest pause of a usual backoff. */
@@ -29,7 +29,7 @@ final class KeptAnswers {
   }
 
   void keep(Attempt attempt, Answer answer, long nowNanos) {
-    Answer replay = Joins.lastingReplay(attempt.request, answer);
+    Answer replay = Joins.replay(answer);
     if (replay != null && byAge.size() < most) {
       Kept kept = new Kept(attempt.keyHash, attempt.request, replay, nowNanos + KEPT_NANOS);
       byKey.put(kept.keyHash(), kept);
@@ -37,13 +37,21 @@ final class KeptAnswers {
     }
   }
 
-  @Nullable Answer takeFor(Attempt resend) {
-    Kept kept = byAge.isEmpty() ? null : byKey.get(resend.keyHash);
-    if (kept == null || !Joins.areIdentical(kept.request(), resend.request)) {
-      return null;
+  @Nullable Answer answerTo(Attempt resend) {
+    Kept kept = keptFor(resend);
+    return kept == null ? null : kept.replay();
+  }
+
+  void forget(Attempt resend) {
+    Kept kept = keptFor(resend);
+    if (kept != null) {
+      byKey.remove(kept.keyHash(), kept);
     }
-    byKey.remove(kept.keyHash(), kept);
-    return kept.replay();
+  }
+
+  private @Nullable Kept keptFor(Attempt resend) {
+    Kept kept = byAge.isEmpty() ? null : byKey.get(resend.keyHash);
+    return kept != null && Joins.areIdentical(kept.request(), resend.request) ? kept : null;
   }
 
   void expire(long nowNanos) {

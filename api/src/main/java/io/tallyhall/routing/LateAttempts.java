@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Unsent attempts that can no longer count on an answer in time, and whose callers are impatient.
  * Those whose answers can be kept get the room that no other attempt wants, so a node neither idles
- * while callers pause, nor works for callers who may have left while others wait. The rest end at
- * their timeouts, since a sooner refusal would only lengthen their callers' backoff.
+ * while callers pause, nor works for callers who may have left while others wait. Resends of calls
+ * that are decided get what is left then. The rest end at their timeouts, since a sooner refusal
+ * would only lengthen their callers' backoff.
  */
 final class LateAttempts {
   /** The longest pause of a usual backoff. */
@@ -19,33 +20,38 @@ final class LateAttempts {
 
   private final ArrayDeque<Attempt> shortOfTime = new ArrayDeque<>();
   private final ArrayDeque<Attempt> timedOut = new ArrayDeque<>();
+  private final ArrayDeque<Attempt> decided = new ArrayDeque<>();
 
   boolean isEmpty() {
-    return shortOfTime.isEmpty() && timedOut.isEmpty();
+    return shortOfTime.isEmpty() && timedOut.isEmpty() && decided.isEmpty();
   }
 
   void add(Attempt attempt) {
-    (attempt.outlivesItsTimeout() ? timedOut : shortOfTime).add(attempt);
+    (attempt.isDecided ? decided : attempt.outlivesItsTimeout() ? timedOut : shortOfTime)
+        .add(attempt);
   }
 
   @Nullable Attempt poll() {
-    return timedOut.poll();
+    return timedOut.isEmpty() ? decided.poll() : timedOut.poll();
   }
 
   void takeIf(Predicate<Attempt> leaves, List<Attempt> taken) {
-    shortOfTime.removeIf(attempt -> leaves.test(attempt) && taken.add(attempt));
-    timedOut.removeIf(attempt -> leaves.test(attempt) && taken.add(attempt));
+    for (ArrayDeque<Attempt> line : List.of(shortOfTime, timedOut, decided)) {
+      line.removeIf(attempt -> leaves.test(attempt) && taken.add(attempt));
+    }
   }
 
   void expire(long nowNanos, Consumer<Attempt> ended) {
-    shortOfTime.removeIf(
+    Predicate<Attempt> endsNow =
         attempt -> {
           boolean ends = attempt.hasTimedOut(nowNanos);
           if (ends) {
             ended.accept(attempt);
           }
           return ends;
-        });
+        };
+    shortOfTime.removeIf(endsNow);
+    decided.removeIf(endsNow);
     while (!timedOut.isEmpty()
         && (timedOut.element().state == State.WITHDRAWN
             || timedOut.element().hasTimedOut(nowNanos - KEPT_PAST_DEADLINE_NANOS))) {

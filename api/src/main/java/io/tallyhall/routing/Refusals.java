@@ -73,6 +73,7 @@ final class Refusals {
         || request instanceof Request.ReadAllotments
         || request instanceof Request.ListWorkspaces
         || request instanceof Request.LineItemRead
+        || request instanceof Request.ConfirmHold
         || request instanceof Request.FindRoutes;
   }
 }

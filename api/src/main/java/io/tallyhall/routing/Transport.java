@@ -17,6 +17,11 @@ public interface Transport {
    */
   void send(String address, long id, long timeoutMs, Request request, Position position);
 
+  /** Whether that node is known to serve a {@link Request.ConfirmHold}, and takes no handshake. */
+  default boolean confirmsHolds(String address) {
+    return false;
+  }
+
   /** Whether that address serves a {@link Request.Relay}, as a binary port does and a node not. */
   default boolean relays(String address) {
     return false;

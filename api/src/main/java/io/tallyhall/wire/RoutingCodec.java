@@ -11,19 +11,21 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/** Routes and relays, and the refusals that any request can get. */
+/** Routes, relays and the polls of replicas, and the refusals that any request can get. */
 final class RoutingCodec implements FeatureCodec {
   private static final Status[] STATUSES = Status.values();
 
   // The tags of requests.
   private static final int FIND_ROUTES = 24;
   static final int RELAY = 29;
+  private static final int CONFIRM_HOLD = 210;
 
   // The tags of answers.
   private static final int RETRY = 7;
   private static final int REFUSED = 8;
   private static final int ROUTES = 16;
   private static final int NO_LIMIT_ON_METER = 23;
+  private static final int CONFIRMATION = 210;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
@@ -31,6 +33,9 @@ final class RoutingCodec implements FeatureCodec {
       RequestCodec.write(r.request(), out.u8(RELAY));
     } else if (request instanceof Request.FindRoutes r) {
       r.position().write(out.u8(FIND_ROUTES));
+    } else if (request instanceof Request.ConfirmHold r) {
+      r.position().write(out.u8(CONFIRM_HOLD).string(r.workspace()));
+      out.varint(r.range()).varint(r.expiresAtMs());
     } else {
       return false;
     }
@@ -41,6 +46,8 @@ final class RoutingCodec implements FeatureCodec {
   public @Nullable Request readRequest(int tag, ByteReader in) {
     return switch (tag) {
       case FIND_ROUTES -> new Request.FindRoutes(Position.read(in));
+      case CONFIRM_HOLD ->
+          new Request.ConfirmHold(Fields.readText(in), Position.read(in), in.varint(), in.varint());
       default -> null;
     };
   }
@@ -56,6 +63,8 @@ final class RoutingCodec implements FeatureCodec {
       out.u8(REFUSED).u8(a.status().ordinal()).string(a.message());
     } else if (answer instanceof Answer.Routes a) {
       out.u8(ROUTES).list(a.routes(), RoutingCodec::writeRoute);
+    } else if (answer instanceof Answer.Confirmation a) {
+      out.u8(CONFIRMATION).fixed64(a.voter()).fixed64(a.roster()).u8(a.majority());
     } else {
       return false;
     }
@@ -70,6 +79,7 @@ final class RoutingCodec implements FeatureCodec {
           new Answer.Retry(
               in.oneOf(STATUSES), in.string(), in.varint(), in.optional(RoutingCodec::readRoute));
       case REFUSED -> new Answer.Refused(in.oneOf(STATUSES), in.string());
+      case CONFIRMATION -> new Answer.Confirmation(in.fixed64(), in.fixed64(), in.u8());
       case ROUTES -> new Answer.Routes(in.list(RoutingCodec::readRoute));
       default -> null;
     };

@@ -13,6 +13,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Callers that give each attempt 100 ms, and resend by themselves. */
@@ -101,7 +102,7 @@ class OwnTimeoutsTest {
   }
 
   @Test
-  void aChargeIsDroppedASecondAfterItsTimeoutAndAReserveAtOnce() {
+  void aQueuedCallIsDroppedASecondAfterItsTimeout() {
     client.router.resizeWindow("a", 1);
     for (int i = 0; i < 5; i++) {
       // These keep the window full, also once one has lapsed.
@@ -109,14 +110,34 @@ class OwnTimeoutsTest {
     }
     Heard charge = attempt(charge("k"));
     Heard reserve = attempt(RESERVE);
-    client.pass(90);
-    assertThat(reserve.answers).isEmpty();
-    client.pass(40);
-    assertThat(reserve.statuses()).containsExactly(Status.BUSY);
-    client.pass(900);
+    client.pass(1_030);
     assertThat(charge.answers).isEmpty();
+    assertThat(reserve.answers).isEmpty();
     client.pass(100);
     assertThat(charge.statuses()).containsExactly(Status.BUSY);
+    assertThat(reserve.statuses()).containsExactly(Status.BUSY);
+  }
+
+  @Test
+  void whileAnswersAreLateTheResendOfADecidedCommitAsksAgainBehindAllOthers() {
+    Request commit = Request.Decide.commit("quillbyte", "r", Amounts.NONE);
+    Answer committed = new Answer.Committed(Amounts.of("tokens", 1), Amounts.NONE, false);
+    IntStream.range(0, 32).forEach(i -> attempt(charge("late" + i)));
+    attempt(commit);
+    client.pass(150);
+    while (client.sent.size() > 1) {
+      client.answerNext(ALLOWED);
+    }
+    client.answerNext(committed);
+    fillTheWindow();
+
+    Heard crowded = attempt(commit);
+    attempt(charge("k"));
+    client.answerNext(ALLOWED);
+    assertThat(client.answerNext(ALLOWED).request()).isEqualTo(charge("k"));
+
+    assertThat(crowded.answers).isEmpty();
+    assertThat(client.sent).extracting(RoutingFixture.Sent::request).containsExactly(commit);
   }
 
   @Test
@@ -134,13 +155,14 @@ class OwnTimeoutsTest {
   }
 
   @Test
-  void anOpenHoldIsNeitherKeptNorWaitedFor() {
+  void anOpenHoldGoesToNoResendOnTheStrengthOfAnEarlierAnswerAlone() {
     attempt(RESERVE);
     client.pass(101);
     Heard second = attempt(RESERVE);
-    assertThat(client.sent).hasSize(2);
+    client.answerNext(OPEN);
+    assertThat(second.answers).isEmpty();
     client.pass(101);
-    client.keepAnswering(OPEN, 1);
+    client.answerNext(OPEN);
     assertThat(second.answers).containsExactly(OPEN);
 
     assertThat(attempt(RESERVE).answers).isEmpty();

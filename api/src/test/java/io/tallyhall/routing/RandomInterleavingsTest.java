@@ -45,6 +45,9 @@ class RandomInterleavingsTest {
   /** What the cluster knows of a key. A hold's expiry says when the node looked at it. */
   private record Decision(Request.Decide first, long number) {}
 
+  /** A replica has said at that time that the hold with that expiry still stands. */
+  private record Confirmed(String node, long expiresAtMs, long at) {}
+
   private record Reply(Sent to, Answer answer) {}
 
   private static final class Try {
@@ -65,6 +68,7 @@ class RandomInterleavingsTest {
     final Map<Request, Try> tries = new IdentityHashMap<>();
     final Map<String, Decision> decisions = new HashMap<>();
     final Map<String, Integer> freshAnswers = new HashMap<>();
+    final List<Confirmed> confirmations = new ArrayList<>();
     final List<Sent> arriving = new ArrayList<>();
     final List<Sent> orphans = new ArrayList<>();
     final List<Reply> returning = new ArrayList<>();
@@ -75,6 +79,7 @@ class RandomInterleavingsTest {
 
     Run(long seed) {
       random = new SplittableRandom(seed);
+      client.confirming.addAll(NODES);
       sloth = 2 << random.nextInt(7);
       NODES.forEach(node -> client.router.resizeWindow(node, 1 + random.nextInt(4)));
     }
@@ -193,7 +198,27 @@ class RandomInterleavingsTest {
       }
     }
 
+    Answer confirm(String node, Request.ConfirmHold asked) {
+      if (random.nextInt(4) == 0) {
+        return new Answer.Refused(Status.NOT_FOUND, "ask the leader");
+      }
+      confirmations.add(new Confirmed(node, asked.expiresAtMs(), ++events));
+      return new Answer.Confirmation(NODES.indexOf(node), 1, 2);
+    }
+
+    boolean isConfirmedSince(long began, long expiresAtMs) {
+      return confirmations.stream()
+              .filter(it -> it.at() > began && it.expiresAtMs() == expiresAtMs)
+              .map(Confirmed::node)
+              .distinct()
+              .count()
+          >= 2;
+    }
+
     Answer decide(Sent sent) {
+      if (sent.request() instanceof Request.ConfirmHold asked) {
+        return confirm(sent.address(), asked);
+      }
       Request request = sent.request() instanceof Request.Relay it ? it.request() : sent.request();
       Try one = requireNonNull(tries.get(request));
       assertThat(one.answer == null || !isRefusal(one.answer)).as("acts after a refusal").isTrue();
@@ -224,7 +249,8 @@ class RandomInterleavingsTest {
       } else if (answer instanceof Answer.Allowed allowed) {
         assertThat(allowed.decidedAtMs()).isEqualTo(decision.number());
         assertThat(matches(decision, one.request)).as("is for this request").isTrue();
-        if (allowed.hold() != null) {
+        if (allowed.hold() != null
+            && !isConfirmedSince(one.beganAt, allowed.hold().expiresAtMs())) {
           assertThat(allowed.hold().expiresAtMs()).as("the hold's age").isGreaterThan(one.beganAt);
         }
         if (!allowed.replayed()) {

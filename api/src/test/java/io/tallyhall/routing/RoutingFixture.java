@@ -44,6 +44,9 @@ final class RoutingFixture implements Transport, Scheduler {
 
   boolean relays = true;
 
+  /** The nodes that take polls. */
+  final Set<String> confirming = new TreeSet<>();
+
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private long nanos;
@@ -141,6 +144,11 @@ final class RoutingFixture implements Transport, Scheduler {
   @Override
   public boolean relays(String address) {
     return relays;
+  }
+
+  @Override
+  public boolean confirmsHolds(String address) {
+    return confirming.contains(address);
   }
 
   @Override

@@ -151,7 +151,8 @@ class FramesTest {
               8),
           new Request.PutLimit("w", "open", LimitSpec.of("t", PeriodKind.CONCURRENT), 5, null, 8),
           new Request.TakeBack("w", "monthly", "k"),
-          new ListMembers("w", Party.of("sö"), 10));
+          new ListMembers("w", Party.of("sö"), 10),
+          new Request.ConfirmHold("wö", POSITION, 7, 9));
 
   private static final List<Answer> ANSWERS =
       List.of(
@@ -250,7 +251,8 @@ class FramesTest {
                   new Answer.Member("m", List.of(), Map.of("a", 5L)),
                   new Answer.Member(null, List.of(), Map.of())),
               Map.of("b", 6L),
-              POSITION));
+              POSITION),
+          new Answer.Confirmation(1, 2, 2));
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>

@@ -85,6 +85,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   private int silentLooks;
   private boolean greeted;
   private boolean ended;
+  private int version;
 
   /** {@code objection} says why a node of that cluster must be sent nothing, or gives null. */
   Connection(
@@ -146,6 +147,10 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     requests.request(id, timeoutMs, request);
   }
 
+  boolean confirmsHolds() {
+    return version > Hello.OLDEST_VERSION;
+  }
+
   void close() {
     end("the client is closed");
   }
@@ -198,6 +203,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
       end("the node greets");
     } else if (!ended) {
       greeted = true;
+      version = theirs.version();
       cancelTimeout();
       watchForSilence();
       flush();

@@ -114,6 +114,12 @@ public final class LoopClient implements AutoCloseable {
       LoopClient.this.send(address, id, timeoutMs, request, position);
     }
 
+    @Override
+    public boolean confirmsHolds(String address) {
+      Connection connection = connections.get(address);
+      return localNodes.containsKey(address) || (connection != null && connection.confirmsHolds());
+    }
+
     /** A local node reaches no leader that this client cannot. */
     @Override
     public boolean relays(String address) {

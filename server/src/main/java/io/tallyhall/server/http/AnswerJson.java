@@ -177,7 +177,12 @@ final class AnswerJson {
         objects("allotments", page.shares(), share -> share(page.range(), share));
         cursor(page.next());
       }
-      case Answer.Routes _, Answer.Ticket _, Answer.Time _, Answer.Outlook _, Answer.Onward _ ->
+      case Answer.Routes _,
+          Answer.Ticket _,
+          Answer.Time _,
+          Answer.Outlook _,
+          Answer.Onward _,
+          Answer.Confirmation _ ->
           throw new IllegalArgumentException(ok + " is not served over HTTP");
     }
   }

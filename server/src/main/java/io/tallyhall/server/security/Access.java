@@ -60,6 +60,7 @@ public sealed interface Access {
             refuse(
                 decide.op() == Op.CHECK || decide.op() == Op.LOOKUP ? DECIDE_OR_READ : DECIDE,
                 decide.workspace());
+        case Request.ConfirmHold poll -> refuse(DECIDE, poll.workspace());
         case Request.ReadUsage read -> refuse(ANY, read.workspace());
         case ReadSubject read -> refuse(ANY, read.workspace());
         case ListSubjects list -> refuse(READ_OR_BILLING, list.workspace());

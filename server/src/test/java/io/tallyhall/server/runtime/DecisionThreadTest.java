@@ -96,6 +96,16 @@ class DecisionThreadTest {
     expect("callback", "sync", "request", "apply", "answer", "turn");
   }
 
+  @Test
+  void pollsGoBeforeCallsButTakeOnlyHalfOfATurn() throws InterruptedException {
+    thread.submit(new DecisionThread.Batch(2_048, () -> events.add("calls")));
+    thread.submit(new DecisionThread.Batch(2_048, () -> events.add("polls"), true));
+    thread.submit(new DecisionThread.Batch(2_048, () -> events.add("more polls"), true));
+    thread.start(new Recorded(true));
+
+    expect("sync", "polls", "calls", "apply", "turn", "sync", "more polls");
+  }
+
   /** Of over half an hour. */
   private static Beat patientBeat() {
     var beat = new Beat(Integer.MAX_VALUE, 8);

@@ -8,10 +8,11 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.command.Hold;
 import io.tallyhall.ledger.command.KeyRecord;
 import io.tallyhall.ledger.command.PendingClaim;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +32,7 @@ public final class Claims implements LedgerPart<Claims> {
   private final TreeMap<Position, TreeMap<HolderName, NumberedQueue<Verdict>>> verdicts =
       new TreeMap<>();
 
-  private final Set<Position> claimedKeys = new HashSet<>();
+  private final Map<Position, PendingClaim> claimedKeys = new HashMap<>();
   private final PartyClaims ofParties = new PartyClaims();
   private int pendingCommits;
   private long lateRowAtMs;
@@ -59,7 +60,12 @@ public final class Claims implements LedgerPart<Claims> {
   }
 
   public boolean isPending(Position key) {
-    return anyPending() && claimedKeys.contains(key);
+    return anyPending() && claimedKeys.containsKey(key);
+  }
+
+  public boolean asksForHold(Position key) {
+    PendingClaim claim = claimedKeys.get(key);
+    return claim != null && claim.wanted() instanceof Hold;
   }
 
   /** For reading only. */
@@ -96,7 +102,7 @@ public final class Claims implements LedgerPart<Claims> {
   }
 
   private void index(PendingClaim claim) {
-    claimedKeys.add(claim.position());
+    claimedKeys.put(claim.position(), claim);
     pendingCommits += claim.wanted() instanceof KeyRecord.Committed ? 1 : 0;
   }
 

@@ -3,6 +3,7 @@ package io.tallyhall.node.rehearsal;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
 import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.Tuning;
@@ -25,6 +26,8 @@ import java.util.random.RandomGenerator;
 /** Four nodes and a client on one thread, with disks in memory and time that moves by steps. */
 final class RehearsalCluster implements Scheduler, AutoCloseable {
   static final List<String> NAMES = List.of("a", "b", "c", "d");
+
+  private static final long NO_ATTEMPT = Long.MAX_VALUE;
 
   private static final Tuning SMALL =
       new Tuning(
@@ -60,6 +63,17 @@ final class RehearsalCluster implements Scheduler, AutoCloseable {
 
   Resender client() {
     return resender;
+  }
+
+  /** Asks every node, as a caller does whose reserve was allowed after its timeout. */
+  void poll(Request.Decide reserve, Answer.HoldView hold) {
+    Position position = reserve.position();
+    Route route = router.route(position);
+    if (route != null) {
+      var poll =
+          new Request.ConfirmHold(reserve.workspace(), position, route.range(), hold.expiresAtMs());
+      NAMES.forEach(name -> carry(name, NO_ATTEMPT, 0, poll, position));
+    }
   }
 
   void step(long millis) {

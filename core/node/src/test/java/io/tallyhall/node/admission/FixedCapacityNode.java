@@ -3,11 +3,13 @@ package io.tallyhall.node.admission;
 import static io.tallyhall.node.admission.VirtualTime.MS;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import io.tallyhall.range.leader.Backlog;
 import io.tallyhall.range.leader.RangeAttempt;
@@ -24,6 +26,8 @@ import java.util.function.Supplier;
  */
 final class FixedCapacityNode {
   static final String ADDRESS = "node";
+  static final Route ROUTE =
+      new Route(1, Bounds.ALL, 1, 1, ADDRESS, List.of(ADDRESS, "follower1", "follower2"));
 
   enum Trouble {
     NONE,
@@ -40,8 +44,19 @@ final class FixedCapacityNode {
   /** In decisions, for an attempt that had passed the admission. */
   private static final double COST_OF_A_REFUSAL = 0.3;
 
+  private static final double COST_OF_A_POLL = 0.4;
+
   Trouble trouble = Trouble.NONE;
+
+  /** It is polled about its followers' ranges as much as they are about its own. */
+  boolean isInACrew;
+
+  boolean callersAreOutdated;
   double decisionsPerMs;
+
+  /** Added each way for one caller in ten, as on a machine that is being robbed. */
+  long robbedCallersNanos;
+
   long oneWayNanos = 2 * MS;
   long commitNanos = 12 * MS;
   long callsRead;
@@ -54,6 +69,7 @@ final class FixedCapacityNode {
   private final Backlog backlog = new Backlog(this::refuse);
   private final List<Runnable> unread = new ArrayList<>();
   private double credit;
+  private int connections;
 
   FixedCapacityNode(VirtualTime time, double decisionsPerMs) {
     this.time = time;
@@ -62,6 +78,7 @@ final class FixedCapacityNode {
   }
 
   Transport connect(Supplier<Router> caller) {
+    connections++;
     return new Connection(caller);
   }
 
@@ -92,11 +109,20 @@ final class FixedCapacityNode {
     attempt.reply(returns.refusal(Status.BUSY, "busy", time.nanos(), time.nanos()));
   }
 
+  private static Answer atOnce(String address, Request request) {
+    return switch (request) {
+      case Request.FindRoutes _ -> new Answer.Routes(List.of());
+      case Request.ConfirmHold _ -> new Answer.Confirmation(address.hashCode(), 1, 2);
+      default -> new Answer.Retry(Status.MOVING, "moving", 0, ROUTE);
+    };
+  }
+
   /** One direction of a connection, which sends at most once in its pace. */
   private final class PacedLink {
     private List<Runnable> gathered = new ArrayList<>();
     private long lastSentNanos;
     private long paceNanos;
+    private final boolean isRobbed = connections % 10 == 0;
 
     void send(Runnable item) {
       if (gathered.isEmpty()) {
@@ -109,7 +135,8 @@ final class FixedCapacityNode {
       List<Runnable> frame = gathered;
       gathered = new ArrayList<>();
       lastSentNanos = time.nanos();
-      time.after(oneWayNanos, () -> frame.forEach(Runnable::run));
+      time.after(
+          oneWayNanos + (isRobbed ? robbedCallersNanos : 0), () -> frame.forEach(Runnable::run));
     }
   }
 
@@ -118,6 +145,7 @@ final class FixedCapacityNode {
     private final CallerFlow flow = admission.open();
     private final PacedLink requests = new PacedLink();
     private final PacedLink answers = new PacedLink();
+    private int owed;
 
     Connection(Supplier<Router> caller) {
       this.caller = caller;
@@ -125,8 +153,21 @@ final class FixedCapacityNode {
 
     @Override
     public void send(String address, long id, long timeoutMs, Request request, Position position) {
+      if (!address.equals(ADDRESS)) {
+        // A follower is never in trouble, and has a beat but no pace.
+        credit -= isInACrew && request instanceof Request.ConfirmHold ? COST_OF_A_POLL : 0;
+        time.after(
+            2 * oneWayNanos + 4 * MS,
+            () -> caller.get().answered(address, id, atOnce(address, request)));
+        return;
+      }
       boolean beginsFrame = requests.gathered.isEmpty();
       requests.send(() -> unread.add(() -> read(beginsFrame, id, timeoutMs, request, position)));
+    }
+
+    @Override
+    public boolean confirmsHolds(String address) {
+      return !callersAreOutdated;
     }
 
     private void read(boolean beginsFrame, long id, long timeoutMs, Request request, Position at) {
@@ -135,13 +176,20 @@ final class FixedCapacityNode {
       if (beginsFrame) {
         flow.frameRead(false);
       }
+      if (callersAreOutdated) {
+        flow.callerIsOutdated();
+      }
       flow.requestRead(timeoutMs);
-      if (request instanceof Request.FindRoutes) {
-        answer(id, new Answer.Routes(List.of()));
+      owed++;
+      if (!(request instanceof Request.Decide)) {
+        credit -= request instanceof Request.ConfirmHold ? COST_OF_A_POLL : 0;
+        answer(id, atOnce(ADDRESS, request));
         return;
       }
       callsRead++;
-      Admission.Place place = admission.enter(request);
+      Request.Decide call = (Request.Decide) request;
+      boolean fits = admission.admits(call.op(), call.workspace(), flow.roomFor(timeoutMs, owed));
+      Admission.Place place = fits ? admission.enter(request) : null;
       if (place != null) {
         var attempt =
             new RangeAttempt(request, at, now + timeoutMs * MS) {
@@ -179,6 +227,7 @@ final class FixedCapacityNode {
     }
 
     private void answer(long id, Answer answer) {
+      owed--;
       FlowControl orders = answers.gathered.isEmpty() ? flow.update() : null;
       if (orders != null) {
         answers.paceNanos = orders.paceMicros() * 1_000L;

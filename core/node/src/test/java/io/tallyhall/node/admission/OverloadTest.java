@@ -62,11 +62,9 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the node decides each call's last attempts too late, where it refused them",
-      withExceptions = AssertionError.class)
   void andSoDoThoseOfTheLastRelease() {
     callers.way = Way.FORMER_JAVA_CHARGE;
+    node.callersAreOutdated = true;
     callers.reserves = true;
     run(1_000, 135);
     runWith(Trouble.FROZEN, 200, 135);

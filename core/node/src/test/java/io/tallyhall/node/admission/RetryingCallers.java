@@ -5,11 +5,9 @@ import static io.tallyhall.node.admission.VirtualTime.MS;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Route;
 import io.tallyhall.routing.AttemptListener;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.routing.Router;
@@ -72,7 +70,7 @@ final class RetryingCallers {
     for (int i = 0; i < count; i++) {
       int index = i;
       var router = new Router(node.connect(() -> routers.get(index)), time, random, nodes, 1 << 20);
-      router.learn(new Route(1, Bounds.ALL, 1, 1, ADDRESS, nodes));
+      router.learn(FixedCapacityNode.ROUTE);
       routers.add(router);
       resenders.add(new Resender(router, time, random, 1 << 20));
     }

@@ -73,6 +73,19 @@ class WindowsTest {
   }
 
   @Test
+  void anImpatientCallerOfTheLastReleaseIsRefusedWhereOthersAreHeldBack() {
+    first.flow.callerIsOutdated();
+    run(20, 10, 30);
+    assertThat(first.window()).isEqualTo(Admission.MOST_ROOM);
+    assertThat(first.flow.roomFor(100, 1)).isEqualTo(3_500);
+
+    timeoutMs = 2_000;
+    run(20, 10, 30);
+    assertThat(first.window()).isLessThan(300);
+    assertThat(first.flow.roomFor(100, 1)).isEqualTo(Admission.MOST_ROOM);
+  }
+
+  @Test
   void callsThatWaitElsewhereCutNoWindow() {
     run(10, 10, 0);
     int calm = allWindows();

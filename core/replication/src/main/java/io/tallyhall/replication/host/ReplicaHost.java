@@ -24,6 +24,7 @@ import io.tallyhall.replication.ReplicaStop;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.ReplicationSettings;
 import io.tallyhall.replication.StateMachine;
+import io.tallyhall.replication.VotersLog;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.NodeRoom;
@@ -366,6 +367,12 @@ public final class ReplicaHost {
   /** The same for every group. */
   public List<StateMachine> machines() {
     return replicas.all().stream().map(r -> machine(r.group())).filter(Objects::nonNull).toList();
+  }
+
+  /** Null unless the replica here can count towards a majority now. */
+  public @Nullable VotersLog votersLog(long group) {
+    LocalReplica replica = replicas.get(group);
+    return replica == null ? null : VotersLogs.of(replica, host.self(), lives);
   }
 
   /** Only for a group that has a replica here. */
