@@ -21,6 +21,7 @@ A sender that has restarted no longer knows which records a follower has missed,
 
 When such a copy is refused, the replica now counts its own records of that range as lost, and its files are rewritten without them. The next attempt fits, and ends the loss as it would after damage.
 It does so only if the range has committed an entry that it lacks. A majority without it then has everything that it gives up. Only files that exist at that moment are marked, so no later record can be dropped.
+That argument was wrong at first for a replica that had missed a split, whose old bounds cover children that may have caught up here. It gave up their records too, which could lose keys. [A later check](checks-of-0.8-features.md) found that, and their positions are now left out.
 
 | Option | Why not |
 |---|---|
