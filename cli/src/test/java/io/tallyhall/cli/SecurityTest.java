@@ -243,19 +243,26 @@ class SecurityTest {
     }
   }
 
-  @Test
-  void pipelinedChargesAreAllAnsweredAfterTheCallerHasEndedItsSide() throws IOException {
+  /** With a cut, each TLS record ends that many bytes into the next request. */
+  @ParameterizedTest
+  @CsvSource({"0", "40", "-5"})
+  void pipelinedChargesAreAllAnsweredAfterTheCallerHasEndedItsSide(int cut) throws IOException {
     String token = Files.readString(dir.resolve("ours/admin.token")).strip();
     admin.putLimit("piped", "tokens", 100);
     try (SSLSocket socket = dialHttp("TLSv1.3")) {
+      String unsent = "";
       for (int key = 0; key < 20; key++) {
-        String body = "{'workspace':'piped','key':'k%d','amounts':{'tokens':1}}".formatted(key);
+        String body =
+            "{'workspace':'piped','key':'k%d/%d','amounts':{'tokens':1}}".formatted(cut, key);
         String request =
             HttpProtocolTest.request(
                 "POST /v1/charge", "Authorization: Bearer " + token + "\r\n", body);
-        // A record for each.
-        socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+        int at = Math.floorMod(cut, request.length());
+        String record = unsent + request.substring(0, at);
+        socket.getOutputStream().write(record.getBytes(StandardCharsets.US_ASCII));
+        unsent = request.substring(at);
       }
+      socket.getOutputStream().write(unsent.getBytes(StandardCharsets.US_ASCII));
       socket.shutdownOutput();
       String answers = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
       assertThat(answers.lines().filter(line -> line.contains("\"allowed\""))).hasSize(20);

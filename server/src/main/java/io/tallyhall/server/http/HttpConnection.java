@@ -129,13 +129,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
-      socket.inputShutDown();
+      inputEnded();
     }
   }
 
   /** A caller that has closed its sending side still gets the answers to what it sent. */
-  @Override
-  public void inputEnded() {
+  private void inputEnded() {
     if ((unanswered.isEmpty() && !hasAnswered) || ((DuplexChannel) channel).isOutputShutdown()) {
       channel.close();
     } else {

@@ -3,6 +3,8 @@ package io.tallyhall.server.http;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.IoThread;
@@ -17,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Passes an HTTP connection's text to the decoder in its pipeline. BoringSSL sends nothing once it
  * has read that the caller's side has ended, so no TLS record is opened while an answer is owed.
  */
-final class HttpSocket implements DirectSocket.Listener {
+final class HttpSocket extends ChannelInboundHandlerAdapter implements DirectSocket.Listener {
   private static final Logger log = LoggerFactory.getLogger(HttpSocket.class);
   private static final int MAX_READ_BYTES = 64 << 10;
 
@@ -30,9 +32,6 @@ final class HttpSocket implements DirectSocket.Listener {
 
     /** Whether a request can run, or more may be read, may have changed. */
     void advance();
-
-    /** After all the text that the caller has sent. */
-    void inputEnded();
 
     /** Nothing more can be written, though what has been is still sent. */
     void outputEnded();
@@ -58,6 +57,7 @@ final class HttpSocket implements DirectSocket.Listener {
     socket = new DirectSocket(channel, engine, MAX_READ_BYTES, this);
     toDecoder = channel.pipeline().context(socket);
     responses = new ResponseWriter(socket);
+    channel.pipeline().addLast(this);
   }
 
   /** False during the TLS handshake. */
@@ -70,11 +70,13 @@ final class HttpSocket implements DirectSocket.Listener {
     return socket.holdsRecords() ? socket.undecryptedBytes() : 0;
   }
 
-  /** The kernel has said that the caller's side has ended. */
-  void inputShutDown() {
-    endAwaitsText = socket.holdsRecords();
-    if (!endAwaitsText) {
-      connection.inputEnded();
+  /** The decoder hears of the caller's end only after all text, or it would cut a request short. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent && (resumes || socket.holdsRecords())) {
+      endAwaitsText = true;
+    } else {
+      context.fireUserEventTriggered(event);
     }
   }
 
@@ -101,7 +103,8 @@ final class HttpSocket implements DirectSocket.Listener {
     socket.takeHeldRecords();
     resumes = false;
     if (endAwaitsText) {
-      inputShutDown();
+      endAwaitsText = false;
+      toDecoder.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
     }
   }
 
