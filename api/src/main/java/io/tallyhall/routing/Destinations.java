@@ -24,9 +24,6 @@ final class Destinations {
   private static final int SWEEPS_BEFORE_SILENT = 20;
   private static final int SWEEPS_BEFORE_REPLACED = 4;
 
-  /** About 100 ms. More polls would only add to what makes that node slow. */
-  private static final int SWEEPS_BEFORE_LATE_POLL = 4;
-
   private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(50);
 
   /** Spreads the handshakes of many clients that are told of a node at once. */
@@ -106,9 +103,7 @@ final class Destinations {
     List<Destination> ready = new ArrayList<>();
     for (String address : route.replicas()) {
       Destination node = at(address);
-      if (takesPolls.test(address)
-          && usable(node, null)
-          && node.window.pollLag() < SWEEPS_BEFORE_LATE_POLL) {
+      if (takesPolls.test(address) && usable(node, null) && node.window.hasRoomForAPoll()) {
         ready.add(node);
       }
     }

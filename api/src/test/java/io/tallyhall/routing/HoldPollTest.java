@@ -114,7 +114,7 @@ class HoldPollTest {
   }
 
   @Test
-  void replicasThatOweALatePollGetNoOtherUntilTheyHaveAnsweredIt() {
+  void replicasThatOweALatePollGetNoOtherUntilASecondAfterTheirAnswer() {
     client.answerNext(OPEN);
     List<Answer> heard = attempt();
     client.pass(130);
@@ -122,11 +122,25 @@ class HoldPollTest {
     attempt();
     assertThat(client.sent.removeLast().request()).isEqualTo(RESERVE);
     say("b", yes(2));
-    client.pass(25);
+    client.pass(900);
+    attempt();
+    assertThat(client.sent).extracting(Sent::address).containsExactly("c");
+    client.pass(125);
 
     attempt();
 
     assertThat(client.sent).extracting(Sent::address).containsExactly("c", "b", "a");
+  }
+
+  @Test
+  void aNodeOwesAtMost64Polls() {
+    client.answerNext(OPEN);
+
+    for (int i = 0; i < 200; i++) {
+      attempt();
+    }
+
+    assertThat(client.sent).filteredOn(it -> it.address().equals("b")).hasSize(64);
   }
 
   @Test
