@@ -39,7 +39,7 @@ Each checks the expiry by its own clock, with a second to spare.
 
 ## On real servers
 
-These are single runs on two sets of machines, so their worst seconds rank nothing. The figure to read is the reserves' p99 beside the charges' in the same bad second, since a charge has no cliff. Every audit was clean.
+These are single runs on two sets of machines, so their worst seconds rank nothing. The figure to read is the reserves' p99 beside the charges' in the same bad second, since a charge has no cliff. No audit found a violation.
 
 | Build | Worst second, ms | Charges and reserves in its bad seconds, ms | What it showed |
 |---|--:|---|---|
@@ -50,42 +50,46 @@ These are single runs on two sets of machines, so their worst seconds rank nothi
 | Polls ahead of calls, only a majority asked, 40 ms of slack; at 1.15 times the load | 90,363 undecided | 218 and 6,979 | Both followers were robbed. The leader spent a third of its attempts on polls and on commits' resends. |
 | **That, with the former windows, and the promptest replicas first** | 270 | 196 and 280; 128 and 226; 209 and 383 | A poll took 6 to 28 ms, and callers heard 7 `busy`. No server lost a core, so it was an easy run. |
 
-The head start of reserves and commits was put back after the last run. No run compares the final build with its parent on the same machines.
+Two changes came after the last run: reserves and commits got their head start back, and polls were bounded.
+Another model had found 7,400 polls a second on starved nodes, 88% of them late, beside 1,200 decisions. A node that is late with one now gets none for a second, and owes a client 64 at most. That case was not run again by us.
+No run compares the final build with its parent on the same machines.
 
 ## In the model
 
-These are **modelled**, by `experiments/overload/Cases.java` at an eighth of the size for the last column and a quarter for the other. Its followers are never slow, and their polls cost the leader nothing. Cells give the worst second's p99 in ms.
+These are **modelled**, by `experiments/overload/Cases.java` at a quarter of the size. Its followers are never slow, and their polls cost the leader nothing. Cells give the worst second's p99 in ms.
 
 | Case, with the capacity in thousands a second and a load of 135 | Before | After |
 |---|--:|--:|
-| A stall of 100 ms, at 160 | 241 | 159 |
-| Frozen for 200 ms, at 160 | 405 | 299 |
-| Frozen for 200 ms, at 200 | 375 | 275 |
-| A stall of 300 ms, at 200 | 479 | 361 |
-| Frozen for 1 s | 1,985 | 1,993 |
-| Half the capacity for 1 s | 428 | 422 |
-| Commits of 80 ms for 2 s | 3,176 | 298 |
-| Commits of 160 ms for 1 s | 1,702 | 698 |
-| Commits of 40 ms at 120, for 2 s | 570 | 486 |
+| A stall of 100 ms, at 160 | 241 | 162 |
+| Frozen for 200 ms, at 160 | 405 | 345 |
+| Frozen for 200 ms, at 200 | 375 | 270 |
+| A stall of 300 ms, at 200 | 479 | 374 |
+| Frozen for 1 s | 1,985 | 2,001 |
+| Half the capacity for 1 s | 428 | 429 |
+| Commits of 80 ms for 2 s | 3,176 | 345 |
+| Commits of 160 ms for 1 s | 1,702 | 693 |
+| Commits of 40 ms at 120, for 2 s | 570 | 543 |
+| 20 ms each way at 120, for 2 s | 888 | 885 |
+| A storm on one beat, at 250 | 4,288 | 4,065 |
 
 Polls alone left the row with commits of 80 ms at 3,101. The commits' own resends filled the windows, since they go first. A commit's late answer cannot be kept, because a later report may bill more.
-So a commit now stays queued and is joined like the rest, and while no round trip fits its timeout, the resend of a decided one goes behind all other calls. That gave 191. **The price is that such a commit is confirmed up to two seconds later.** It has been billed meanwhile.
+So a commit now stays queued and is joined like the rest, and while no round trip fits its timeout, the resend of a decided one goes behind all other calls. That gave 191 on that build. **The price is that such a commit is confirmed up to two seconds later.** It has been billed meanwhile.
 
-On a scarce budget behind links of 40 ms, callers with a timeout of 100 ms had left thousands of calls undecided. Two runs of that case decided all 95,706, the second with a p99 of 963 ms. It left 38 reads and 90 resends unanswered.
+On a scarce budget behind links of 40 ms, callers with a timeout of 100 ms had left thousands of calls undecided. Two runs of that case decided all 95,706, the second with a p99 of 963 ms. Both came before the bound on polls. It left 38 reads and 90 resends unanswered.
 A third shared its eight cores with a test suite, on a machine at a load of 60, and left 49,577 undecided.
 
 ## Callers of 0.7.0
 
 That client sends a call that has waited for its window with whatever time is left, and drops the late answer. Small windows therefore wasted the node's work.
 A connection of version 4 with timeouts under 400 ms now gets no small window, and is refused if it would queue for a quarter of its timeout, much as 0.7.0 did.
-In the model a freeze of 200 ms costs it 562 ms, where it cost 2,122, and 709 on its own nodes. A storm on one beat costs it more than before, 11.4 s against 5.4. The client was imitated, and its jar was not run.
+In the model, with the windows that lost, a freeze of 200 ms costs it 562 ms, where it cost 2,122, and 709 on its own nodes. A storm on one beat costs it more than before, 11.4 s against 5.4. The client was imitated, and its jar was not run.
 
 ## What lost
 
-- **Windows that shrink only for a backlog** (`experiments/overload/windows-by-backlog.patch`). The rule is one line of Little's law, and needs eight constants fewer. In the model it won or tied nearly everywhere, and 100 ms of slack halved the wait of robbed callers.
+- **Windows that shrink only for a backlog** (`experiments/overload/windows-by-backlog.patch`). The rule is one line of Little's law, and needs about half of the constants. In the model it won or tied nearly everywhere, and 100 ms of slack halved the wait of robbed callers.
   On real servers it let a full leader's trip grow to 150 or 250 ms. **A late answer is not free:** each reserve then needs two polls, and each commit a second trip. The model showed that only once polls cost the leader something, as they do in a crew.
 - **Wider windows for callers that lag,** by the inverse of their rate. The robbed callers' p99 fell from 864 to 691 ms in the model, and a third of the other rows rose by 3 to 9%.
-- **Telling the node a reserve's real timeout.** The node then refused it in every short stall: 228 ms in the first row, against 159.
+- **Telling the node a reserve's real timeout.** The node then refused it in every short stall: 228 ms in the first row, against 159 at that size.
 - **Sending a reserve whenever its turn comes.** In a modelled crew with robbed callers that gave 1,666 ms, against 709 if it gives up its place once a round trip no longer fits.
 
 ## What stands in the way
