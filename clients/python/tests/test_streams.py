@@ -23,7 +23,10 @@ def script(monkeypatch: pytest.MonkeyPatch) -> Iterator[Script]:
     monkeypatch.setattr(_generators, "_next_collection_at", 0)
     monkeypatch.setattr(_scope, "REPORT_SECONDS", 0.1)
     gc.disable()
+    # Going through all that other tests have imported could take longer than a hold lasts.
+    gc.freeze()
     yield Script(ALLOWED, agree)
+    gc.unfreeze()
     gc.enable()
 
 
