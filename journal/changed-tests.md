@@ -819,3 +819,56 @@ Two models that wrote none of these changes judged them from their diffs. No aud
 | `SlowLinksTest` (31a2c5881) | **Looser** for the default layout: a first read may take 5 round trips, not 4. The old bounds hold only with dealing off, and the forwarder case has no default twin. A small real regression |
 | `SlowJudgementTest` | Bound 256 to 683, following the weight's change from 8 to 3: looser by design |
 | `OverloadTest.javaClientsWithShortTimeouts...` (new) | Reserves added: harder |
+
+## From feb768a37 to the release of 0.8.0
+
+A model that wrote none of these changes read the diff of every test, fixture, simulation check and planted bug that was changed or deleted. It ran the tests that it tightened, and judged the rest by reading. No audit of an answer was weakened.
+
+### Too loose, and tightened
+
+| Test | What was looser | Now |
+|---|---|---|
+| `CrewTest.anOperatorsSpreadOutlasts...` | Both rates ran only with four I/O threads, so the shares, the death and the restart were no longer checked with one. | Both run with one again. **One bound stays looser:** at 130,000 a second with one thread, all 12 servers may lead, where at most 10 did. With four threads the bound is 10. |
+| `CrewTest.aHotRangeIsCutASliceAtATime...` | The bounds on the whole split, 1 to 1.5 s, were gone. It is stricter in the leader's ranges, 2 for 3. | It must take 5 to 6.5 s. That is slower by design. |
+| `FullFleetTest.theRoomThatFollowersKeep...` | It waited 5 s, where it had waited 1. | It waits 4 s, which 21 steps of 180 ms need. |
+| `RouteAnnouncementTest.anOverloadedLeadersSplit...` | All 32 ranges had 12 s, where they had 1.5. Two thirds must still be shed in 250 ms. | They have 10.5 s. That is slower by design. |
+| `RandomInterleavingsTest` | Every node took polls, so no seed met nodes of 0.7.0, where an earlier answer may never show an open hold. | Each seed runs both ways. With polls, an older answer needs two confirmations from after the try began, which is the new rule. |
+| `test_chart.py` | The five cases of the template that refused an upgrade went with it, and nothing checked what replaced it. | A test requires `OnDelete`. |
+
+### Looser, and left so
+
+| Test | What is looser | Why it stays |
+|---|---|---|
+| `feed-keeps-postgresql-in-step` | A follower has 300 s to catch up, and a period 300 s to turn final, where each had 90. Its sums are stricter: it compares before a gap can heal, and checks every period and the lag. | A trigger now delays and fails every third page, so the old waits are not comparable. Shorter ones were not tried. |
+| `OwnTimeoutsTest`, two tests | A queued reserve gets `busy` a second after its timeout, where it got it at once. The resend of a reserve joins its original, and need not be sent at once. | That is the new rule, and both times are pinned. An earlier answer alone still shows no open hold. |
+| `OverloadTest`, `FixedCapacityNode` | No bound changed, but the node gained two followers that are never slow, and whose polls cost it nothing. By its author's account, one rule was chosen among seven on the case of slow commits, so that case is no independent check. | A real leader has followers too. We tried charging their polls to the node, as in a crew, which is harder than the old test. **Slow commits with `JAVA_SEND` then took 713 ms, against the bound of 700.** The other two cases with polls passed. |
+| `FolderCopies` | In a seed that may copy folders, it first waits up to 45 s for a retirement, even if it then copies none. So in those seeds a move of machines or an outage seldom begins beside a retirement. | The wait is needed only before a copy. Moving it changes seeds, and no time was left for a hunt. |
+| `Runbook` | The operator also sets the clocks when `status` says "set their clocks". So no seed stays in that state. | It does so only if no majority of the clocks is right, which is outside the promises. `AgreedTimeTest` has the state. |
+| `ThrowingRelease` | A node need not be ready beside a stopped range if its earlier identity is a member of that range. | The manual says so. Such nodes were already excused, unless the disk was emptied during the step. |
+| `BackupJob` | Half of the later runs are quick rounds, so half as many are proved and mend damaged files. A single round has no proof. | The restore's audits are the same, and a proof that misses a key fails the seed. |
+| `SimulatedCaller` | It always polls, so a resend goes to the leader only after a poll has failed. | `RandomInterleavingsTest` has the other way. |
+| `test_a_restart_waits_for_an_earlier_pod_that_has_died` | It ran real nodes and was expected to fail. It now passes against a stand-in for `kubectl`. | The script needs an API server. No test has a pod that is unready before the script starts. |
+| `DirectSocketTest` | Its server reads by `QuietReads`, so plain reads that end within a TLS record are no longer tested there. | Its callers keep the plain reads. |
+| `RandomCustomer`, `FuzzedCalls` | A third of the customers limit members in place of subjects, and some lists of subjects became lists of members. | The draws are the same, and more is compared. |
+
+### As strict, or stricter
+
+| Tests | Verdict |
+|---|---|
+| `Backups.machinesWithData` | As strict. A disk from before an adoption has another cluster's data, and is no survivor. |
+| `AgreedTimeTest`'s two of five | It asks for `/health/serving` in place of readiness, which the balancers now use. It also requires that a node leads, so it cannot pass on an empty list. |
+| `FullNodeTest` | Stricter. The deleted test asserted the stall. Other cases still check that `status` names a full node. |
+| `SlowLinksTest` | Stricter. The old bounds hold with the default placement, and the test that allowed a fifth round trip is gone. |
+| `PlansTest`, `UnreachablePlansTest` | As strict. `busy` is required at format 7, and at format 8 the later default must deny. |
+| `SmallMachinesTest`, `LateChangeTest`, `DueOrderTest`, `OverloadTest.andSoDoThoseOfTheLastRelease` | They are no longer expected to fail, and have the same assertions. The last now marks its callers as 0.7.0's, as the greeting does. |
+| `plans-range-gates-sign-ups`, `impatient-callers-stay-undecided` | They moved to the fixed faults with the same checks. The second [still failed once](polls-of-replicas.md#in-the-model), on a machine at a load of 60. |
+| `DecisionThreadTest`, `BeatTest` | As strict for the new order and the new cap. Both are exact. |
+| `ChargeRowsTest`, `HoldsTest`, `SubjectsModelTest`, `CustomerView`, `FramesTest`, `DoubtsTest` and its table, `NodeReadinessTest`, `WindowsTest`, `TimeWitnessTest`, `StoppedReplicaTest`, `BillingCommandsTest`, `HttpProtocolTest`, `SecurityTest`, `test_openapi.py`, the clients' tests of nodes, the alerts' and the release's checks | They only gained cases. |
+| `DiagnosisTest`, `ContainmentTest`, `SimulatedProcess`, `DirectSocketSplitsTest`, `GenerationsTest`, `BackupCompletenessTest`, `SalvageSourcesTest`, `SourceSlotsTest` | Only signatures changed. |
+| Nine ported planted bugs | Each is the same fault in the moved code, and applies. They were not run for this check. `joined-resend-is-busy` now covers a commit's resend too. |
+
+### Open faults that were given a test
+
+A slice that stays on a slow server, repairs that keep beginning copies, impatient HTTP callers, and a threshold that an outage loses are now [known issues](../docs/known-issues.md).
+Three other findings got no such test, since they are missed goals that break no promise: the [month's end](months-end.md), a split that stays on three servers of a full fleet, and [records that move for a scarce budget](split-by-steps.md#what-stands-in-the-way).
+A `final` alert of an empty period that a plan changes in an outage [has no test either](checks-of-0.8-features.md).

@@ -37,7 +37,7 @@ Each run read the same 1.5 million rows of 16 workspaces into an empty table, an
 | With one of 256 MB, in a heap of 512 MB | 84,300 and 91,600 | 18 | 0.5 GB |
 | **With one of 128 MB in that heap, and rows passed on unparsed** | 121,600, 114,400 and 104,500 | 9 | 0.6 GB |
 
-The connections and the key were not measured apart. The rows of this table come from three sessions, so only large differences count.
+The connections and the key were not measured apart. The rows of this table were measured at three different times, so only large differences count.
 
 The chosen follower then ran beside 80,000 charges a second for 90 s. Its lag stayed between 0.9 and 3.0 s, and it had all 7.2 million rows 0.8 s after the last charge.
 It also stored 80,000 rows with every name, label and key near its longest, within that heap.

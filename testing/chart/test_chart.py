@@ -194,6 +194,12 @@ def test_a_restart_waits_for_an_earlier_pod_that_has_died(tmp_path: Path) -> Non
     assert restart.returncode == 0
 
 
+def test_an_upgrade_by_itself_stops_no_pod() -> None:
+    manifests = render("image=tallyhall").stdout
+    [nodes] = [each for each in yaml.safe_load_all(manifests) if each["kind"] == "StatefulSet"]
+    assert nodes["spec"]["updateStrategy"]["type"] == "OnDelete"
+
+
 @pytest.mark.parametrize("value", ["image=", "nodes=2", "replicas=5"])
 def test_a_bad_value_is_named(value: str) -> None:
     refused = render("image=tallyhall", value)

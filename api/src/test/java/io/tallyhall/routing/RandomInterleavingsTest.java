@@ -21,7 +21,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Many tries at few keys meet small windows, new leaders, broken connections and late answers, in a
@@ -31,11 +32,12 @@ class RandomInterleavingsTest {
   private static final int SEEDS = Integer.getInteger("seeds", 300);
   private static final int STEPS = 600;
 
-  @Test
-  void eachTryGetsOneAnswerThatWasTrueWhileItWaited() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachTryGetsOneAnswerThatWasTrueWhileItWaited(boolean nodesTakePolls) {
     for (int seed = 0; seed < SEEDS; seed++) {
       try {
-        new Run(seed).play();
+        new Run(seed, nodesTakePolls).play();
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed, e);
       }
@@ -77,9 +79,9 @@ class RandomInterleavingsTest {
     long term = 1;
     int step;
 
-    Run(long seed) {
+    Run(long seed, boolean nodesTakePolls) {
       random = new SplittableRandom(seed);
-      client.confirming.addAll(NODES);
+      client.confirming.addAll(nodesTakePolls ? NODES : List.of());
       sloth = 2 << random.nextInt(7);
       NODES.forEach(node -> client.router.resizeWindow(node, 1 + random.nextInt(4)));
     }

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.Groups;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AgreedTimeTest {
   private static final long TWO_DAYS = 2 * 86_400_000L;
@@ -225,6 +229,31 @@ class AgreedTimeTest {
     cluster.await(
         "all is repaired", 60_000, () -> !right.cluster.replicas().peers().contains(dead));
     assertTrueTimeFor(5_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a leader gives each copy up, and begins another",
+      withExceptions = AssertionError.class)
+  void aRepairThatWaitsForWrongClocksDoesNotKeepBeginningCopies() {
+    crowd(false, true);
+    cluster.node("n5").kill();
+    cluster.nodes.subList(0, 3).forEach(node -> node.skewMillis += 20_000);
+    cluster.run(60_000);
+
+    Map<Long, List<Long>> members = new HashMap<>();
+    Map<Long, Integer> copies = new HashMap<>();
+    for (int step = 0; step < 1_500; step++) {
+      cluster.run(20);
+      for (RangeDescriptor range : cluster.groups()) {
+        List<Long> before = members.put(range.group(), range.nodes());
+        if (before != null && !before.containsAll(range.nodes())) {
+          copies.merge(range.group(), 1, Integer::sum);
+        }
+      }
+    }
+
+    assertThat(copies.values()).as("begun in 30 s, by range").allMatch(count -> count <= 3);
   }
 
   @Test

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** How many servers lead a hot workspace, and which. */
 class CrewTest {
@@ -35,18 +34,21 @@ class CrewTest {
     Set<Long> replicas = holders();
 
     cluster.ask(cluster.node("n1"), new AdminRequest.Split(HOT, 32, true, 0, 1));
+    long millis = 0;
     for (int step = 1; step < 32; step++) {
       int before = step;
-      cluster.await(
-          "the next slice is cut",
-          250,
-          () -> {
-            assertThat(ledBy(leader) <= 2 || parts().get(leader.id()) < 0.35).isTrue();
-            return slices().size() > before;
-          });
+      millis +=
+          cluster.await(
+              "the next slice is cut",
+              250,
+              () -> {
+                assertThat(ledBy(leader) <= 2 || parts().get(leader.id()) < 0.35).isTrue();
+                return slices().size() > before;
+              });
       assertThat(slices()).hasSize(step + 1);
     }
 
+    assertThat(millis).isBetween(5_000L, 6_500L);
     assertLedInThirdsBy(replicas);
     List<RangeDescriptor> settled = slices();
     cluster.run(20_000);
@@ -141,17 +143,17 @@ class CrewTest {
     assertThat(partsAfter(60_000).size()).isGreaterThan(3);
   }
 
+  /** An eighth of the hot load would fill a node with one I/O thread, so more nodes share it. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 130_000})
-  void anOperatorsSpreadOutlastsADeathAndARestartOfAll(int rate) {
+  @CsvSource({"0, 1, 10", "130000, 4, 10", "130000, 1, 12"})
+  void anOperatorsSpreadOutlastsADeathAndARestartOfAll(int rate, int ioThreads, int mostLeaders) {
     pinnedAt(rate, 12);
-    // An eighth of the load would fill a node with one.
-    cluster.running().forEach(node -> node.cluster.resources().setIoThreads(4));
+    cluster.running().forEach(node -> node.cluster.resources().setIoThreads(ioThreads));
     Set<Long> homeReplicas = holders();
     assertThat(split(32, 8)).allMatch(range -> range.servers() == 8);
     cluster.await("eight lead it", 10_000, () -> parts().size() >= 8);
     assertThat(partsAfter(10_000).values()).allMatch(part -> part < 1.01 / 8);
-    assertThat(parts().size()).isLessThanOrEqualTo(10);
+    assertThat(parts().size()).isLessThanOrEqualTo(mostLeaders);
     assertThat(home().voters()).containsExactlyInAnyOrderElementsOf(homeReplicas);
 
     parts().keySet().stream()

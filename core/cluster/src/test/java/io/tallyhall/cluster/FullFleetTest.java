@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A hot workspace among nodes that are nearly full. With {@code -Dnodes=200 -Dseeds=100} it gives
@@ -74,7 +75,7 @@ class FullFleetTest {
     BusyFleet fleet = new BusyFleet(24, 1).rampUp().run(20);
     long leader = fleet.hotRanges().getFirst().leader();
     List<Long> voters = fleet.hotRanges().getFirst().voters();
-    assertThat(fleet.spread(32, 1).run(5).hotRanges())
+    assertThat(fleet.spread(32, 1).run(4).hotRanges())
         .filteredOn(slice -> slice.leader() != leader && voters.contains(slice.leader()))
         .hasSizeGreaterThanOrEqualTo(21);
   }
@@ -130,11 +131,33 @@ class FullFleetTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a taker keeps its slice, whatever its price",
+      withExceptions = AssertionError.class)
+  void aTakerThatTurnsSlowLosesItsSlice() {
+    BusyFleet fleet = new BusyFleet(12, 1).rampUp().split(32).run(15);
+    List<TestNode> crew = hotNodes(fleet);
+    TestNode taker =
+        fleet.cluster.nodes.stream()
+            .filter(node -> !crew.contains(node) && leadsASlice(fleet, node))
+            .findFirst()
+            .orElseThrow();
+
+    fleet.capacity(taker).slowness = 1.7;
+
+    assertThat(leadsASlice(fleet.run(15), taker)).as("it still leads a slice").isFalse();
+  }
+
+  @Test
   void aSteadyFleetOfDriftingMachinesCopiesHardlyAnything() {
     BusyFleet fleet = new BusyFleet(24, 1).withUnequalMachines().rampUp().run(20).split(32).run(60);
     int settled = fleet.copies;
 
     assertThat(fleet.run(180).copies - settled).as("a tenth a minute for each node").isLessThan(8);
+  }
+
+  private static boolean leadsASlice(BusyFleet fleet, TestNode node) {
+    return fleet.hotRanges().stream().anyMatch(slice -> slice.leader() == node.id());
   }
 
   private static List<TestNode> hotNodes(BusyFleet fleet) {

@@ -39,7 +39,7 @@ class RouteAnnouncementTest {
     cluster.run(300);
     cluster.ask(leader, new AdminRequest.Split("hot", 32, true, 0));
     cluster.await("it has shed two thirds", 250, () -> leader.ranges.ledRate() < 30_000);
-    cluster.await("it has split", 12_000, () -> byAnyNode.size() == 32);
+    cluster.await("it has split", 10_500, () -> byAnyNode.size() == 32);
     cluster.run(250);
 
     assertThat(leader.ranges.ledRate()).isLessThan(30_000);

@@ -76,6 +76,32 @@ class OverloadTest {
   }
 
   @Test
+  void aNearlyFullNodeRecoversFromSlowCommits() {
+    recoversFromSlowCommits(Way.JAVA_SEND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "unheard calls come back, and keep every trip longer than the timeout",
+      withExceptions = AssertionError.class)
+  void andSoItDoesForImpatientCallersOverHttp() {
+    recoversFromSlowCommits(Way.HTTP);
+  }
+
+  private void recoversFromSlowCommits(Way way) {
+    callers.way = way;
+    callers.reserves = true;
+    node.decisionsPerMs = 5;
+    run(1_000, 4);
+    node.commitNanos = 160 * MS;
+    run(2_000, 4);
+    node.commitNanos = 12 * MS;
+    run(5_000, 4);
+
+    assertThat(callers.undecided()).as("a quarter of a second's calls").isLessThan(1_000);
+  }
+
+  @Test
   void patientCallersWaitOutAStallAndNoneIsRefused() {
     callers = callers(2_000, Retry.BACKOFF);
     run(2_000, 135);
