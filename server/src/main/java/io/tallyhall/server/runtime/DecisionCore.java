@@ -72,8 +72,13 @@ public final class DecisionCore {
     return OwnThread.all().stream().filter(thread -> thread.isNamed(DECISION)).count() > 1;
   }
 
-  /** A thread whose cores somebody else has chosen keeps them. So does the first, which sleeps. */
-  void keepTo(int core) {
+  /**
+   * A thread whose cores somebody else has chosen keeps them. The first one sleeps and is left
+   * alone, so it shows whether the process has been given other cores. None is taken then.
+   */
+  void keepTo(int quietCore) {
+    BitSet given = OwnThread.first().cores();
+    int core = given.equals(allCores) ? quietCore : QuietCore.NONE;
     if (core != taken) {
       taken = core;
       threads = new NewThreads();
@@ -85,10 +90,11 @@ public final class DecisionCore {
     }
     BitSet own = only(lastTaken);
     BitSet others = allBut(lastTaken);
+    others.and(allCores);
     for (OwnThread thread : threads.look()) {
       if (List.of(allCores, own, others).contains(thread.cores())
           && !thread.equals(OwnThread.first())) {
-        thread.keepTo(core == QuietCore.NONE ? allCores : thread.isNamed(DECISION) ? own : others);
+        thread.keepTo(core == QuietCore.NONE ? given : thread.isNamed(DECISION) ? own : others);
       }
     }
   }

@@ -47,6 +47,29 @@ class DecisionCoreTest {
     }
   }
 
+  @Test
+  void aProcessThatIsGivenOtherCoresStaysOnThem() throws Exception {
+    BitSet all = OwnThread.first().cores();
+    assumeTrue(all.cardinality() > 1);
+    int quiet = all.nextSetBit(0);
+    BitSet given = new BitSet();
+    given.set(all.nextSetBit(quiet + 1));
+    var core = new DecisionCore();
+    try (ExecutorService decision = named("decision")) {
+      OwnThread deciding = started(decision);
+      core.keepTo(quiet);
+      // As `taskset --all-tasks` does.
+      OwnThread.all().forEach(thread -> thread.keepTo(given));
+
+      core.keepTo(QuietCore.NONE);
+      assertThat(deciding.cores()).isEqualTo(given);
+      core.keepTo(quiet);
+      assertThat(deciding.cores()).isEqualTo(given);
+    } finally {
+      OwnThread.all().forEach(thread -> thread.keepTo(all));
+    }
+  }
+
   private static ExecutorService named(String name) {
     return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
   }
