@@ -90,3 +90,75 @@ That code is old. A simulated cluster showed the hang, and such a handover is no
 - The Java client's new path in `send` on real nodes, a split with `servers` in a mixed cluster, TLS and several tokens. By reading, a node's router keeps no answers, and a client's has one token.
 - Reads of different periods that share a census, which only a unit test covers.
 - Lost or old disks, wrong clocks and power cuts, which the simulation has.
+
+## A second check: polls, splits by steps and HTTP on BoringSSL
+
+Another model that had written none of it checked [polls of replicas](polls-of-replicas.md), the [split by steps](split-by-steps.md), [HTTP at scale](http-at-scale.md) and [the shorter way through a leader](call-trace.md).
+It found no loss and no wrong answer. It found four other faults, of which three are fixed.
+
+| Promise | How the new code could break it | What judged that |
+|---|---|---|
+| P1, P3 | A kept answer is another key's, or a slice is cut without its records | `bench`, the impatient clients |
+| P2 | An answer leaves before its entry is durable, or a reused table loses a record | Reading, and closing look-ups after kills and lost disks |
+| P4, P6 | A reserve that stays queued after its timeout is refused, and then holds | Keys that were sent only once |
+| P5, P7, P8 | Budget is lost or doubled between slices | `bench`, reads under load, the closing totals |
+| A hold's state is current | A majority confirms a hold that has ended or been extended | Reading, and a rival client |
+| P9 | A voter with an old or empty disk confirms a hold, or a child inherits a wrong time | Both runs |
+
+### What was run
+
+Both runs had eight crowded cores, and a build in which a range counts as hot from 1,000 calls a second, so that its slices are cut by steps.
+
+| Callers | Faults | Result |
+|---|---|---|
+| `bench` on 5 nodes: single attempts of 100 ms, and HTTP batches on a scarce budget | Four splits, two at a time, with a freeze, two wrong clocks, a kill, a cut, a slow disk and an empty disk | 323,734 keys and no violation. 12,877 calls stayed undecided, beside the collapse below |
+| The Java client's `send` on 4 nodes, with its own `firstSentAt` and timeouts of 8 to 100 ms. Another client released, committed or extended the holds | Slow disks and links throughout, 8 splits, moves, a kill, a freeze, a cut, a wrong clock, an old and an empty disk | 27,082 keys, and exact totals. None of 40,660 answers after a hold's end said `open`. None of 270 keys that were only refused was charged |
+
+The second run did not count its polls, and its check has not met a planted bug.
+
+By reading, the poll's rule holds. Only a command on the hold's key or its expiry ends it, and an ended hold's state never changes, so that answer may be kept without a poll.
+A split, a merge or a change of members is in a majority of the old voters' logs before the new ones can acknowledge anything.
+
+### The windows of a starved node shrank to nothing
+
+Five cold nodes and the generator shared three cores. Eight callers with timeouts of 100 ms offered 5,000 calls a second, and for many seconds under 25 were decided.
+A trace in the router showed windows of 5 to 15 calls, and round trips of 75 to 340 ms. `Credit` allows 75 ms for a round trip of such callers. It took the lower rate for the node's capacity, and cut again, since calls wait for a starved thread however few they are.
+
+Our first guess, from one run of each build on crowded cores, was that the newest work had caused it. Side by side on quiet cores, the build from before that work collapsed too.
+Keeping the backlog's waits from `Credit` did not help either, in one run.
+
+| Least credit of an I/O thread | Runs | With a second under 100 decisions | Decided, of 66,030 | `OverloadTest`'s node of 1,250 calls a second |
+|---|--:|--:|---|---|
+| None | 24 | 15 | 11,457 to 66,030, and six runs did not end in time | Passes |
+| 1,024 calls | 2 | 0 | 60,164 and 60,336 | 20,000 calls miss their deadline |
+| 512 calls | 0 | | | A p99 of 20.7 s, where 15 is allowed |
+| **1,024 calls, but at most 250 ms of work** | 12 | 0 | 38,252 to 66,006 | Passes |
+| The same, and at least 256 calls | 12 | 0 | 48,378 to 66,030 | Passes |
+
+The rows of 12 and 24 runs are from an empty machine, eight clusters at a time. It grew quicker from round to round, and the builds took turns. The first second of each run is left out.
+Such nodes are still overloaded, and the median wait was seconds in most runs. Round trips of over 250 ms can still bring the credit down to 128 calls.
+
+### A half close cut requests in two
+
+A caller pipelined requests over TLS and closed its sending side. The decoder heard of that end while later records still waited, so a request that lay across two records was answered `invalid`, and the rest were dropped.
+It now hears of the end after the last record. Random callers found this, with TLS 1.2 and 1.3, records cut anywhere, bodies around 1 MiB, streamed batches, slow readers and resets.
+
+One fault remains, and the build from before this work lost such answers too. If reading is paused for a full pipeline when the caller's side ends, Netty takes the socket out of epoll and fails to put it back. The connection then closes with requests unanswered.
+
+### A node undid `taskset`
+
+Once a node had pinned its decision thread, it took an operator's new set of cores for its own doing, and later moved its threads back to the cores that it had started with.
+It now takes no core while the process has other cores than at its start. A unit test showed this, and no real node did.
+
+### Changed tests
+
+Three tests of splits are looser, as their author says. `FullFleetTest` allows 5 s where it allowed 1, and `RouteAnnouncementTest` 12 s for 1.5, since a split is now slower by design.
+`CrewTest`'s spread runs with four I/O threads, so nothing bounds the servers of a spread on nodes with one.
+`RandomInterleavingsTest` accepts an older hold only if two replicas confirmed it after the attempt began. The other changed tests of the router, the beat and the decision thread are as strict as before.
+
+### What was not tried
+
+- Splits and polls beside nodes of 0.7.0, and 0.7.0's clients. The Python and TypeScript clients, and the Java client's scopes.
+- Power cuts. A killed process keeps its unsynced writes, so only the simulation shows that no answer leaves before its sync.
+- Pinning on real nodes, in containers or beside another node. By reading, a cpuset that changes under a pinned node can leave its threads on the cores that both sets share.
+- Proxies, a renewed certificate, and nodes so full that they run rounds or send callers elsewhere.

@@ -47,6 +47,21 @@ class WindowsTest {
   }
 
   @Test
+  void aStarvedNodeDoesNotCutTheWindowsToNothing() {
+    int roundTripIntervals = 5;
+    for (int interval = 0; interval < 200; interval++) {
+      // Each call waits as long, however few there are.
+      for (int call = allWindows() / roundTripIntervals; call > 0; call--) {
+        callers.get(call % callers.size()).send(1);
+        admission.answered(admission.enter(CHARGE), ALLOWED, 60 * MS, 40 * MS);
+      }
+      nextInterval();
+    }
+
+    assertThat(allWindows()).isGreaterThan(900);
+  }
+
+  @Test
   void aLogThatIsTooSlowForItsCallersCountsAsAQueue() {
     run(20, 90, 0);
 
