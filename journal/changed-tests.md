@@ -865,6 +865,8 @@ A model that wrote none of these changes read the diff of every test, fixture, s
 | `DecisionThreadTest`, `BeatTest` | As strict for the new order and the new cap. Both are exact. |
 | `ChargeRowsTest`, `HoldsTest`, `SubjectsModelTest`, `CustomerView`, `FramesTest`, `DoubtsTest` and its table, `NodeReadinessTest`, `WindowsTest`, `TimeWitnessTest`, `StoppedReplicaTest`, `BillingCommandsTest`, `HttpProtocolTest`, `SecurityTest`, `test_openapi.py`, the clients' tests of nodes, the alerts' and the release's checks | They only gained cases. |
 | `DiagnosisTest`, `ContainmentTest`, `SimulatedProcess`, `DirectSocketSplitsTest`, `GenerationsTest`, `BackupCompletenessTest`, `SalvageSourcesTest`, `SourceSlotsTest` | Only signatures changed. |
+| Python's `test_streams.py` | As strict. Its fixture freezes the objects that exist before each test, so a collection is quicker. No bound changed, and the test's own objects are still collected. |
+| `DecisionCoreTest` | It only gained a case. |
 | Nine ported planted bugs | Each is the same fault in the moved code, and applies. They were not run for this check. `joined-resend-is-busy` now covers a commit's resend too. |
 
 ### Open faults that were given a test
