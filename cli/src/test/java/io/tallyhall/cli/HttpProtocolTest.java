@@ -20,6 +20,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules of HTTP itself, and what proxies and load balancers expect. */
 @ExtendWith(ProcessCluster.Shared.class)
@@ -83,6 +84,16 @@ class HttpProtocolTest {
       socket.shutdownOutput();
       assertThat(statuses(new String(socket.getInputStream().readAllBytes(), UTF_8)))
           .containsExactly("allowed", "allowed", "invalid");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a socket that ends while reading is paused is not put back into epoll")
+  void aLongPipelineIsAnsweredAfterTheCallerHasEndedItsSide() throws IOException {
+    try (Socket socket = connect()) {
+      send(socket, decide("charge", "a", ONE, "").repeat(300));
+      socket.shutdownOutput();
+      assertThat(statuses(new String(socket.getInputStream().readAllBytes(), UTF_8))).hasSize(300);
     }
   }
 
