@@ -874,3 +874,5 @@ A model that wrote none of these changes read the diff of every test, fixture, s
 A slice that stays on a slow server, repairs that keep beginning copies, impatient HTTP callers, and a threshold that an outage loses are now [known issues](../docs/known-issues.md).
 Three other findings got no such test, since they are missed goals that break no promise: the [month's end](months-end.md), a split that stays on three servers of a full fleet, and [records that move for a scarce budget](split-by-steps.md#what-stands-in-the-way).
 A `final` alert of an empty period that a plan changes in an outage [has no test either](checks-of-0.8-features.md).
+
+The fixture of Python's `test_streams.py` now freezes the objects that exist before a test. A collection of all of them took longer than the tests' holds of 0.3 s on a crowded machine, and a large heap made feb768a37 fail in the same way. No limit or assertion changed. No second model has checked this.

@@ -54,7 +54,38 @@ These ran in turn on a fourth set of machines. The last run was fetched before o
 The new build won two pairs and lost one, so **no gain in the worst second is shown**, and the goal of three bare tails is far off. The refusals fell at least fifteenfold in every pair.
 In the first pair both builds fell seconds behind in the untimed warm-up. Release 0.7.0 had caught up by its 13th second, and the new build only by its 26th. We did not trace that, or the 34 calls that it left undecided.
 
-## What still stands in the way
+## With the split by steps, polls and shorter turns
+
+The build is 2e6ef72d with a first form of the least credit, which equals the final one above 4,100 calls a second for each I/O thread. It has [the split by steps](split-by-steps.md), [polls](polls-of-replicas.md), [shorter turns](call-trace.md) and [less garbage](cost-of-a-call.md), which were not timed apart here.
+Two sets of machines ran at once, one beginning with each build, and the rows of each are in their order. Every audit was complete and clean, and nothing was undecided.
+
+| Set | Build | Worst second, merged | Worst second, steady | Usual p99, merged; steady | Median, steady | Thousands of `busy` | CPU a decision, µs | Leaders | Bare tail | Servers and generators that lost a core |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| E | 0.7.0 | 303 | 272 | 100; 81 | 33 | 489 | 91 | | 41 | 2; 5 |
+| E | New | 823 | 183 | 122; 55 | 23 | 10 | 93 | 15 | 49 | 2; 8 |
+| E | 0.7.0 | 1,737 | 1,294 | 99; 87 | 30 | 382 | 89 | | 48 | 1; 5 |
+| E | New | 709 | 578 | 101; 77 | 30 | 0.4 | 94 | 16 | 43 | 1; 5 |
+| E | 0.7.0 | 1,917 | 1,286 | 229; 208 | 39 | 737 | 91 | | 46 | 2; 2 |
+| E | New | 259 | 181 | 60; 49 | 23 | 0.3 | 88 | 14 | 31 | 1; 3 |
+| F | New | 395 | 395 | 78; 70 | 27 | 0.2 | 90 | 12 | 35 | 2; 1 |
+| F | 0.7.0 | 893 | 721 | 92; 72 | 30 | 614 | 86 | | 43 | 0; 3 |
+| F | New | 272 | 196 | 68; 57 | 28 | 0 | 86 | 9 | 41 | 4; 3 |
+| F | 0.7.0 | 1,057 | 950 | 99; 82 | 27 | 242 | 88 | | 44 | 5; 4 |
+| F | New | 153 | 123 | 57; 48 | 22 | 0 | 87 | 15 | 33 | 1; 2 |
+| F | 0.7.0 | 498 | 434 | 78; 72 | 27 | 10 | 85 | | 33 | 2; 1 |
+
+The new build won five of the six pairs on all generators, and all six on the steady ones. The median of the worst seconds fell from 975 to 334 ms, and from 836 to 190 on the steady generators.
+**The goal of three bare tails is missed in every run:** the best has 3.7 on the steady generators. The bare tail was lower in four of the new runs than in their pairs, which may be luck or the fewer packets.
+
+These ran once each on those machines, with clean audits:
+
+| Case | Result |
+|---|---|
+| HTTP batches, once on each set | Everything was decided. The worst seconds were 6,881 and 2,089 ms, the usual p99 245 and 150, and the medians 63 and 51. |
+| A history of 10 million keys, at 18f9c866 | The worst second was 578 ms, and 528 on the steady generators, at a bare tail of 44. |
+| `long-holds.json`, cut to 70 s, at 18f9c866 | The worst second from the split on was 287 ms. The cold start was seconds behind until its 14th second, so the run's worst was 5,145 ms, and 17 calls were undecided. That build lacks the least credit. |
+
+## What stood in the way before those changes
 
 1. **The unsplit leader has no room.** At 130,000 attempts a second, its decision thread runs or waits for a core 65 to 90% of the time on all but the quickest machines, and its two I/O threads 105 to 125%. Any extra work then makes a queue.
 2. **A reserve that takes over 100 ms is never heard.** That is the callers' timeout, and the late answer to an open hold may not be given to a resend. Each miss costs the timeout and a doubling pause.

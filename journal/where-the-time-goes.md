@@ -72,10 +72,31 @@ The slowest had I/O threads that ran for 65% and waited for 83%, and its host to
 
 A trip through that server then passed the callers' timeout of 100 ms, and they counted 543,034 timeouts in the run. We infer that the slowest 1% were reserves, whose late answer [may not be given to a resend](credits-for-callers.md).
 
+## With the split by steps, polls and shorter turns
+
+This is one run of 25899ddf, on a day as good as the first: 4 servers and 8 generators lost over a core. We asked whether the gain on 24 servers holds when a split has 197 servers to choose from.
+The audit of the same number of keys was complete and clean, and nothing was undecided. In the end 25 servers led the workspace.
+
+| | Measured | The limit | Why the last were last |
+|---|---|---|---|
+| **The hot workspace's worst second, p99** | **352 ms**, and 307 on the 31 steadiest generators | 34 ms | Two seconds near the split's end were slow. Servers that were a quarter to a third robbed then took 50 to 82 ms for a mean attempt. We did not trace which of them led slices. |
+| A hot call: typical; slowest 1% in a usual second | 25; 103 ms, and 21; 40 on those generators | 12; 34 ms | Robbed generators set the merged figure. |
+| Another workspace's call: the same | 20; 100 ms, and 157 in the worst second | 12; 34 ms | The same. |
+| The start: half, 90% and all of the servers ready | 17.8; 19.5; 20.0 s | About 5 s without the rehearsal | There is no tail. |
+| The split: 32 ranges exist | 11.0 s | One entry, about 12 ms | It [cuts one slice at a time](split-by-steps.md), on purpose. |
+| A server's 400% of a core: computing | 59% in the node's own code | 2% | |
+| ...sending | 31% in the node's system calls, and about 155% in the kernel, the tunnels and the probes | Not counted | |
+| ...waiting for the disk; stolen; idle | 14%; 10%; 127% | | Half of the servers lost under 2%, a tenth over 24%, and the worst 229%. |
+| An attempt inside its node, on average | 11.1 ms, of which the sync is 1.1 | 6.7 ms | The I/O threads ran for 37% and waited for 41%. The decision thread ran for 34% and waited for 23%. |
+
+The hot leader went from 131,000 attempts a second to 37,000 over nine seconds, and its mean attempt never passed 32 ms meanwhile. The hot callers heard 12 `busy` answers in the whole run, and counted 121,040 timeouts.
+The steady generators had a p99 under 100 ms in all seconds but two. The worst second is a seventh of the first run's, but these are single runs on different machines.
+
 ## What stands in the way
 
-- **A hot server's cost follows its callers, and hardly its calls.** Only [relays on other servers](relays.md) gave it room, and they added as much wait as they saved.
-- **Spreading costs the servers that are fullest.** A crew that copies nothing avoids it, but [a scarce budget needs more than three servers](scarce-cost.md).
-- **A reserve has a cliff at its caller's timeout,** which turns a wait of 100 ms into one of seconds. No rule yet lets its resend hear the late answer safely.
+- **A slice stays on a server that turns slow.** Each has 3% of the calls, so one such server sets the p99. A rule that moved them [flapped](split-by-steps.md).
+- **A slow machine cannot lead the unsplit range.** Its decision thread is then nearly full, and the thread's profile [is flat](cost-of-a-call.md), so only another shape of the call's path could halve it.
+- **Robbed generators set the merged p99** of a usual second, and no change to the service can mend that.
+- **HTTP callers still meet the cliff at their timeout,** which [polls](polls-of-replicas.md) removed only for the Java client.
 
-The median is 2.4 times its limit, and the worst second 50 times.
+The median is about twice its limit, and the worst second ten times.
