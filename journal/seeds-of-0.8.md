@@ -179,5 +179,20 @@ Home then admitted a key of its own from just before the expiry. By their times 
 Home already put off other holders' claims in that state, but its own keys never passed that check. From cluster format 8 they wait until home's clock has passed the expiry. `OvertakenExpiryTest` has the case.
 Our first guess was a commit of that morning whose title speaks of charges that go ahead of their wallets. It had not touched this rule.
 
-Home also gives out no budget in that state, since a third range with a slow clock could spend it alone. That is from reading: in our attempts at a test, home had gathered the budget first.
-A hold from before the expiry that grows or overruns in that moment is not put off, since the expiry may be waiting for it. Whether that can count the size twice is an [open lead](open-leads.md#bills).
+Home also gives out no budget in that state, since a third range with a slow clock could spend it alone. Our first attempts at a test missed that guard, because the grant leaves the budget gathered until later claims scatter it. The test now scatters it first, and fails without the guard.
+
+### Holds did the same
+
+Home judges a hold's growth or end by its own clock, so that change left them out. `OvertakenExpiryTest` tried each kind with a size of 100, of which 1 was used, and home's clock 320 ms behind the slice's.
+
+| After home has granted a key of 90 from after the expiry | Before | Now |
+|---|---|---|
+| An earlier hold of 5 grows to 50, at home or at the slice | It grew, so 141 were taken | It does not grow |
+| That key is itself a hold, and grows to 150 | It grew on credit that had ended before its `decided_at` | It does not grow |
+| That hold commits 150 | The credit paid 51 | Those are its `shortfall` |
+| An earlier hold of 5 commits 50 before the expiry | The credit pays 41 | The same |
+
+We had suspected only earlier holds. The second and third rows were found by asking which clock each route reads.
+One rule in `WalletCalls` covers the first three, from cluster format 8. In that state a hold gets no more room, unless it ended before the expiry. The call is judged again once home's clock has passed the expiry.
+
+The last row is right. Work beyond a hold has no claim on room until it is billed, so the later key keeps the size, and the credit was live when the hold ended. Putting that end off would also stall the expiry, which waits for it.

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each row of an invoice gets one final alert, whatever outage came between. */
 @ParameterizedClass
@@ -153,6 +154,15 @@ class FinalAlertsTest {
     changeAtHour(3, QUIET);
     beDownUntilHour(6);
     assertThat(hoursTold()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  @ExpectedToFail("The periods after the change are judged by the old list")
+  void soItDoesIfTheLimitRollsOver() {
+    var rolling = new PlanLimit("tokens", TOLD.withRollover(500), 100);
+    rig.ask(PlanChange.put(Plan.of("rolling", rolling), false, 0));
+    PlansTest.put(rig, EDIT.onPlan("rolling"));
+    aWaitingChangeEndsTheAlertsOnlyFromItsInstant();
   }
 
   private void changeAtHour(int hour, LimitSpec spec) {

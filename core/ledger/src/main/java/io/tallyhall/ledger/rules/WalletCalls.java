@@ -35,7 +35,7 @@ record WalletCalls(LedgerState ledger, Account account) {
         requireNonNull(keeperOf(call.limit(line))).countOpenSpan();
       }
       asksAWallet |= route == WalletRoute.BY_WALLET;
-      isReady &= !route.waits();
+      isReady &= !route.waits() && !isAheadOfTheClock(call, line);
     }
     if (asksAWallet && call.use() == Use.GROW) {
       // The wallets work out their room, even if that then refuses it. One charge covers them all,
@@ -43,6 +43,20 @@ record WalletCalls(LedgerState ledger, Account account) {
       charge();
     }
     return isReady;
+  }
+
+  /**
+   * Whether a hold needs more room after an expiry that another holder's clock has passed, and
+   * home's has not. The credit would still pay. An end from before the expiry must go on, since the
+   * expiry waits for it.
+   */
+  private boolean isAheadOfTheClock(Needs call, int line) {
+    return call.use().isOnHold()
+        && ledger.usesFormat8()
+        && account.isShared()
+        && account.wallets().isOvertaken(call.limit(line), ledger.timeMs())
+        && !account.wallets().isOvertaken(call.limit(line), call.endsByMs() - 1)
+        && call.need(account, line) > 0;
   }
 
   /**
