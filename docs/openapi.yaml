@@ -2703,7 +2703,7 @@ components:
     BackupOpened:
       type: object
       additionalProperties: false
-      required: [status, bounds, time_ms, next_since_ms, scans, lost_keys, merged_at]
+      required: [status, bounds, time_ms, next_since_ms, scans, lost_keys, merged_at, restored_at_ms]
       properties:
         status: { enum: [ok] }
         bounds: { $ref: "#/components/schemas/RawBounds" }
@@ -2712,6 +2712,7 @@ components:
         scans: { type: boolean }
         lost_keys: { type: boolean }
         merged_at: { $ref: "#/components/schemas/Long" }
+        restored_at_ms: { $ref: "#/components/schemas/Long" }
     BackupPage:
       type: object
       additionalProperties: false
