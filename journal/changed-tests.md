@@ -876,3 +876,6 @@ Three other findings got no such test, since they are missed goals that break no
 A `final` alert of an empty period that a plan changes in an outage [has no test either](checks-of-0.8-features.md).
 
 The fixture of Python's `test_streams.py` now freezes the objects that exist before a test. A collection of all of them took longer than the tests' holds of 0.3 s on a crowded machine, and a large heap made feb768a37 fail in the same way. No limit or assertion changed. No second model has checked this.
+
+Two tests of real processes failed once on a machine whose host took a quarter of its time, both as a change of leader would make them. `VouchAloneTest` now waits in its set-up until the range names a leader.
+`RemoteCommandsTest` accepts `already granted` for a first grant, which the command's own resend can cause. It still checks the total, and now requires that some new grant is called new. That is slightly looser, and no second model has checked either change.

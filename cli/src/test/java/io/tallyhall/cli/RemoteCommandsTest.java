@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -31,9 +32,10 @@ class RemoteCommandsTest {
   }
 
   @Test
-  void supportFollowsACustomerFromLimitToLookup() throws IOException {
+  void supportFollowsACustomerFromLimitToLookup() throws Exception {
     assertThat(run("limits set acme tokens 5000 --period year").ok()).contains("5,000");
-    assertThat(run("grant acme tokens 7 --key invoice-1").ok()).startsWith("granted 7");
+    // If the leader changes meanwhile, the command's own resend finds it already granted.
+    assertThat(run("grant acme tokens 7 --key invoice-1").ok()).contains("granted 7");
     assertThat(run("grant acme tokens 7 --key invoice-1").ok()).startsWith("already granted");
     cluster.http(1).charge("acme", "k", 1_400).expect(200, "allowed");
     cluster
@@ -47,6 +49,9 @@ class RemoteCommandsTest {
     CommandResult unseen = run("lookup acme unseen --json");
     assertThat(unseen.code()).isEqualTo(1);
     assertThat(unseen.json().path("status").asText()).isEqualTo("not_found");
+    ProcessCluster.await(
+        "a new grant is called new",
+        () -> run("grant acme tokens 7 --key " + UUID.randomUUID()).ok().startsWith("granted 7"));
     run("limits delete acme tokens").ok();
     assertThat(run("limits list acme").ok()).isEqualToIgnoringNewLines("none");
   }

@@ -8,6 +8,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,7 +58,15 @@ class VouchAloneTest {
   private static int loseBothFollowersInTurn(ProcessCluster cluster, String workspace)
       throws InterruptedException {
     String path = "/v1/admin/ranges?workspace=" + workspace;
-    JsonNode range = cluster.http(0).get(path).json().at("/ranges/0");
+    // A range names no leader while it changes hands.
+    AtomicReference<JsonNode> listed = new AtomicReference<>();
+    ProcessCluster.await(
+        "the range has a leader",
+        () -> {
+          listed.set(cluster.http(0).get(path).json().at("/ranges/0"));
+          return !nodesIn(cluster, listed.get().path("leader")).isEmpty();
+        });
+    JsonNode range = listed.get();
     int leader = nodesIn(cluster, range.path("leader")).getFirst();
     List<Integer> voters = nodesIn(cluster, range.path("replicas"));
     List<Integer> followers = voters.stream().filter(node -> node != leader).toList();
