@@ -16,10 +16,26 @@ final class SentAttempts {
   private @Nullable Attempt[] attempts = new Attempt[LEAST_PLACES];
   private int end;
   private int size;
+  private int polls;
   private int expected;
 
   boolean isEmpty() {
     return size == 0;
+  }
+
+  int polls() {
+    return polls;
+  }
+
+  int sweepsOfOldestPoll() {
+    int most = 0;
+    for (int place = 0; polls > 0 && place < end; place++) {
+      Attempt attempt = attempts[place];
+      if (attempt != null && attempt.isPoll()) {
+        most = Math.max(most, attempt.sweepsSinceSent);
+      }
+    }
+    return most;
   }
 
   /** The id is above all earlier ones. */
@@ -30,14 +46,14 @@ final class SentAttempts {
     ids[end] = id;
     attempts[end++] = attempt;
     size++;
+    polls += attempt.isPoll() ? 1 : 0;
   }
 
   @Nullable Attempt remove(long id) {
     int place = placeOf(id);
     Attempt attempt = place < 0 ? null : attempts[place];
     if (attempt != null) {
-      attempts[place] = null;
-      size--;
+      vacate(place, attempt);
       expected = place + 1;
     }
     return attempt;
@@ -47,10 +63,15 @@ final class SentAttempts {
     for (int place = 0; place < end; place++) {
       Attempt attempt = attempts[place];
       if (attempt != null && leaves.test(attempt)) {
-        attempts[place] = null;
-        size--;
+        vacate(place, attempt);
       }
     }
+  }
+
+  private void vacate(int place, Attempt attempt) {
+    attempts[place] = null;
+    size--;
+    polls -= attempt.isPoll() ? 1 : 0;
   }
 
   /** One range's answers come together, and pass over the other ranges' attempts. */

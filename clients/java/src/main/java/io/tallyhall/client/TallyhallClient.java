@@ -30,7 +30,6 @@ import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Rules;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.SubjectKey;
@@ -65,8 +64,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Futures complete on the client's one thread, so what is chained to them must not block.
  */
 public final class TallyhallClient implements AutoCloseable {
-  private static final int OVERRIDES_AT_ONCE = 128;
-
   /** How long a charge or reservation in doubt is resent finish-only, after its timeout. */
   private static final long MAX_FINISH_MS = 2_000;
 
@@ -434,19 +431,9 @@ public final class TallyhallClient implements AutoCloseable {
    */
   public List<Answer> overrideLimits(String workspace, List<LimitOverride> overrides) {
     checkMayBlock();
-    List<SetOverride> requests = overrides.stream().map(it -> it.requestIn(workspace)).toList();
-    Rules.check(
-        requests.stream().map(it -> List.of(it.party(), it.name())).distinct().count()
-            == requests.size(),
-        "two overrides have the same subject, member and name");
     List<Answer> answers = new ArrayList<>();
-    for (int from = 0; from < requests.size(); from += OVERRIDES_AT_ONCE) {
-      requests.stream()
-          .skip(from)
-          .limit(OVERRIDES_AT_ONCE)
-          .map(this::sendAsync)
-          .toList()
-          .forEach(it -> answers.add(await(() -> it)));
+    for (List<SetOverride> batch : LimitOverride.batchesIn(workspace, overrides)) {
+      batch.stream().map(this::sendAsync).toList().forEach(it -> answers.add(await(() -> it)));
     }
     return answers;
   }
