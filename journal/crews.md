@@ -50,7 +50,7 @@ In the last two runs a server and two or three generators lost over a core each,
 A crew's usual p99 was 1.2 and 1.6 times the fleet's, and the thin spread's 1.1 to 1.5 times. The crew saved no CPU that showed. A claim also takes about three times a call's work, so a crew that is enough on an ample budget is not on a scarce one.
 
 So **an operator's split spreads thinly**, over the emptier servers that are not clearly worse, and `servers` asks for any other number. A workspace that the service splits by itself gets a crew, and doubles it as its load needs.
-That case has not run on real servers at the brief's load. Claims that last for 3 s count as load too. That does move records while budget is scarce, but only where the set could not carry the claims.
+That case has not run on real servers at the load of `brief.json`. Claims that last for 3 s count as load too. That does move records while budget is scarce, but only where the set could not carry the claims.
 
 `peer-hot.json` reached 1,005,000 decisions a second on the 24 servers, with a clean audit. It had 8 leaders after 3 s and 20 after 8 s, and its p99 was under 100 ms from then on in most seconds.
 

@@ -60,7 +60,7 @@ Followers still index their records. By the profile, skipping that would save ab
 
 ## The second round: one call on the leader
 
-Everything above is from before `dd9c820`. This round covers a call from its bytes in a frame to its answer's, without [apply](holds-table.md) and sockets.
+Everything above is from before `dd9c820`. What follows covers a call from its bytes in a frame to its answer's, without [apply](holds-table.md) and sockets.
 
 ### The problem
 

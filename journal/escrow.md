@@ -66,7 +66,7 @@ against 8) and for one request of 99% of the remainder (8.4 ms against 34).
 - A deposed leader with an older plan crashed on a notice that named a newer limit. Notices now carry
   the plan's version.
 - Only successful changes were remembered, so a late copy of a refused DELETE could delete a limit made
-  since. These three were found by a model reading the code against the contract.
+  since. These three were found by a model reading the code against the promises.
 
 ## Against equal shares, and against one counter
 

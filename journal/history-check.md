@@ -179,7 +179,7 @@ reserve, commit, release, grant and limit change was resent, and usage was compa
 
 ## Backups, model-checked at `d902f5d` and `c88fbb2`
 
-A model that had written none of the product took the rules from the contract and `docs/backup.md`, and added
+A model that had written none of the product took the rules from the promises and `docs/backup.md`, and added
 [`--restores`](../testing/history-check/README.md#backups). The main check's callers leave attempts in doubt, so it has only bounds. These callers
 follow every key to its outcome, so each restored figure is compared exactly. Each run was made once, on a crowded 32-core VM, and passed every row:
 

@@ -22,9 +22,9 @@ A model listed 29 such places. Each was a bug to fix, or is a limit with a reaso
 | 14 | `unknown` for budget that is not fetched; timeouts beside a slow node | A claim in the log may still be granted, so `busy` would break P6. The timeouts are [fixed](bugs/far-voter-starves-reserves.md) |
 | 15 | A refusal is true of one attempt | Limit. A node cannot see an attempt that is still on its way. The clients say `unknown` |
 | 16 | `replayed` on a first answer; a lagging `Retry-After` | Limit. A node's resend is a resend. [Wrong waits](bugs/retry-after-counts-old-plans-holds.md) are fixed |
-| 17 | A key counts as new after the retention | The contract's own rule. A late change [no longer undoes](bugs/held-up-change-undoes-later.md) a later one |
+| 17 | A key counts as new after the retention | The API's own rule. A late change [no longer undoes](bugs/held-up-change-undoes-later.md) a later one |
 | 18 | A grant's key may be forgotten early | Not so: it has a key record too. The manual now says that, and from when the retention runs |
-| 19 | No time for `final`; rate limits have no monthly invoice | Limit: a deleted limit may be put again, and 40 periods are the contract's. They [no longer block](bugs/old-rate-limit-blocks-all-invoices.md) other invoices |
+| 19 | No time for `final`; rate limits have no monthly invoice | Limit: a deleted limit may be put again, and 40 periods are what the API promises. They [no longer block](bugs/old-rate-limit-blocks-all-invoices.md) other invoices |
 | 20 | Further bounds | Limit. Every size needs one, and each is refused by name |
 | 21 | Zone rules | Limit. The rules are the JDK's. Nodes agree on the bounds, and refuse if they lack the zone |
 | 22 | Balancing undoes a move; lists are no snapshot | Limit. Neither touches a charge, and stale listings say so |

@@ -1,6 +1,6 @@
 # A node without its identity did not start, even beside sound peers
 
-**Found by** a model that checked [the list of limits](../weaker-promises.md) against the contract, whose `command` starts a node whatever is left in its folder.
+**Found by** a model that checked [the list of limits](../weaker-promises.md) against the rule for `dev`, whose `command` starts a node whatever is left in its folder.
 
 **How it showed.** One node of three lost `node-1` and `node-2`. It exited, and said to put one back or empty the folder. No charge was lost.
 

@@ -11,7 +11,7 @@
 **Rejected.** Letting the node bill part of a record: it would answer 200 while dropping work, against the rule that a meter without a limit is refused. So clients of 0.4.0 still log such a bill and do not make it.
 Leaving zeros out from the start: a bill made again by hand would get `mismatch`, and work on the lost meter would still block the rest.
 
-**The server's side was weighed again, and stays.** The contract says that a request applies to all of its meters or none, and that a meter which no limit caps is refused. A deleted limit caps nothing.
+**The server's side was weighed again, and stays.** The API promises that a request applies to all of its meters or none, and that a meter which no limit caps is refused. A deleted limit caps nothing.
 `no_limit` is not final and uses up no key, so a plain HTTP caller loses nothing by it. `docs/api.md` now says what to send, and `DeletedLimitTest` pins both steps.
 
 **Cost.** One more call for each such meter. The clients depend on the message's last word, which the scenario pins.

@@ -14,7 +14,7 @@ and it covers callers of every release. `deploy/haproxy.cfg` passes hang-ups on,
 
 | Idea | Why not |
 |---|---|
-| Require a key or `if_version` | It breaks the contract, and a repeat under a new key has the same fault. |
+| Require a key or `if_version` | It breaks the published API, and a repeat under a new key has the same fault. |
 | Read the version, then change with `if_version` | A PUT of the same size keeps the version, and a deleted limit is 0 again. |
 | Refuse changes for a while after a node stood still | A crowded machine would refuse callers who are still waiting. |
 | A deadline by the caller's clock | A caller with a slow clock could change nothing. |

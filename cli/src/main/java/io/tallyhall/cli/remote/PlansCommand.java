@@ -111,7 +111,8 @@ public final class PlansCommand {
   @Command(
       name = "apply",
       description =
-          "Gives a plan to every workspace that has an earlier version, and waits for that.")
+          "Gives a plan to every workspace that has an earlier version, and waits for that."
+              + " A size that a workspace was given on one of the plan's limits is reset.")
   static final class Apply extends OnPlan {
     private static final long POLL_MS = 200;
 
