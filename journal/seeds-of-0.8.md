@@ -196,3 +196,15 @@ We had suspected only earlier holds. The second and third rows were found by ask
 One rule in `WalletCalls` covers the first three, from cluster format 8. In that state a hold gets no more room, unless it ended before the expiry. The call is judged again once home's clock has passed the expiry.
 
 The last row is right. Work beyond a hold has no claim on room until it is billed, so the later key keeps the size, and the credit was live when the hold ended. Putting that end off would also stall the expiry, which waits for it.
+
+## Later ends kept out the ones that they waited for
+
+In seed 116 of `037248134`, a split workspace with credit answered no grant once its home was back from a stop. Every census found the same overdue hold in one slice.
+
+A slice claimed only so many ends of expired holds at once, oldest first. While home was away, the first claims timed out and gave up their room, though their keys stayed undecided. Later ends took that room.
+Home then put all of them off. The later ones waited for the earlier ones, which had no room to be claimed again, and such a wait has no deadline.
+The seed had room for two claims. A real node has room for 1,000, so it needs more expired holds than that in one slice.
+
+A sweep now claims the oldest ends, whatever later ones are claimed already. Claims also no longer count towards the bound that pauses sweeps, since they may wait for a hold that only a sweep can find.
+A deadline for the later ends would have freed the room too, but a backlog would then have moved at the pace of that timer.
+`ManyLateEndsTest` fails without the change, and the seed passes with it on its own build.

@@ -14,7 +14,8 @@ import java.util.function.UnaryOperator;
  *
  * @param wrapRanges applied to the factory of range state machines before the host gets it
  * @param observer told of every change to a replica, after the node itself
- * @param expiringAtOnce how many of a range's expired holds may be on their way through its log
+ * @param expiringAtOnce how many of a range's expired holds may be on their way through its log,
+ *     beside half as many that wait for home
  * @param wrapMessenger applied to what carries messages between ranges
  */
 public record Tuning(

@@ -16,13 +16,9 @@ import picocli.CommandLine;
 class SimulateCommandTest {
   private final StringWriter output = new StringWriter();
 
-  /** Two seeds are expected to fail, as docs/known-issues.md says. No other may. */
   @Test
-  void onlyTheKnownSeedsFailAndEveryFaultIsReached() {
-    simulate("--seeds", "200");
-    assertThat(output.toString())
-        .contains("seed 8 FAILED alerts: ", "is below its threshold")
-        .contains("seed 116 FAILED progress: stuck at ending the calls under way");
+  void everyPromiseHoldsAndEveryFaultIsReached() {
+    assertThat(simulate("--seeds", "200")).as(output::toString).isZero();
     assertThat(output.toString())
         .contains(Stream.of(Fault.values()).map(fault -> "fault " + fault + " ").toList())
         .contains(Stream.of(FaultPoint.values()).map(moment -> "aimed at " + moment + " ").toList())
@@ -33,7 +29,7 @@ class SimulateCommandTest {
         .contains("restore refused to guess", "restore --work --accept-guesses finished")
         .contains("allowance of calls was spent", "allowance of changes was spent")
         .contains("so it can open no hold", "expired holds are being")
-        .contains("CHARGE TOO_OLD", "with a shortfall", "replica dropped", "200 seeds, 2 failed");
+        .contains("CHARGE TOO_OLD", "with a shortfall", "replica dropped", "200 seeds, 0 failed");
   }
 
   @Test

@@ -30,6 +30,8 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -84,7 +86,8 @@ public final class HoldSweeper {
   private boolean skippedAny;
 
   /** Those of {@link #expiring} that wait for home. */
-  private int claimedEnds;
+  private final SortedSet<HoldTerms> claimed =
+      new TreeSet<>(BY_EXPIRY.thenComparing(HoldTerms::position));
 
   /** A hold whose commit or report is under way is left to it, since that may have come in time. */
   public HoldSweeper(
@@ -114,7 +117,7 @@ public final class HoldSweeper {
     ledger.holds().scanDue(nowMs, this::expire);
     claimInOrder();
     submitFollowing();
-    if (!behind && !skippedAny && claimedEnds == 0) {
+    if (!behind && !skippedAny && claimed.isEmpty()) {
       overdue.noteSwept();
     }
     long restMs = Math.min(LONGEST_REST_MS, ledger.holds().size() / HOLDS_PER_MS_OF_REST);
@@ -133,8 +136,13 @@ public final class HoldSweeper {
   /** False once the log has as many as it may. */
   private boolean expire(Position position) {
     forHold(position, () -> endIfIdle(position));
-    behind = expiring.size() >= node.expiringAtOnce();
+    behind = reviewsUnderWay() >= node.expiringAtOnce();
     return !behind;
+  }
+
+  /** Claims do not count, since they may wait for a hold that only a further sweep would find. */
+  private int reviewsUnderWay() {
+    return expiring.size() - claimed.size();
   }
 
   private void forHold(Position position, Runnable work) {
@@ -168,7 +176,7 @@ public final class HoldSweeper {
       }
       return;
     } else if (totals == null && expiryOrder.needsAClaim(hold)) {
-      if (hasRoomForClaims()) {
+      if (!expiring.contains(position) && mayBeAmongTheOldest(hold)) {
         endingAtHome.add(hold);
       }
       return;
@@ -182,14 +190,14 @@ public final class HoldSweeper {
     if (gathered == null || totals != null) {
       review(hold);
     } else if (beginEnd(hold)) {
-      claimEnd(gathered, position);
+      claimEnd(gathered, hold);
     }
   }
 
   private void review(HoldTerms hold) {
     Position position = hold.position();
     if (beginEnd(hold)) {
-      pipeline.submit(new Command.Review(position), new Expiry(position, false));
+      pipeline.submit(new Command.Review(position), new Expiry(hold));
     } else if (!expiring.contains(position)) {
       costlyToCome
           .computeIfAbsent(position.workspace(), _ -> new PriorityQueue<>(BY_EXPIRY))
@@ -223,7 +231,7 @@ public final class HoldSweeper {
     following.sort(BY_EXPIRY);
     for (HoldTerms hold : following) {
       Position position = hold.position();
-      if (expiring.size() < node.expiringAtOnce() && advancing.contains(position.workspace())) {
+      if (reviewsUnderWay() < node.expiringAtOnce() && advancing.contains(position.workspace())) {
         forHold(position, () -> review(hold));
       }
     }
@@ -231,29 +239,39 @@ public final class HoldSweeper {
     advancing.clear();
   }
 
-  /** Oldest first, or those that home puts off could keep out the one that they wait for. */
+  /**
+   * Claims the oldest ends, however many later ones are claimed already. Home puts those off, so
+   * they would otherwise keep out the ones that they wait for.
+   */
   private void claimInOrder() {
+    if (endingAtHome.isEmpty()) {
+      return;
+    }
+    endingAtHome.addAll(0, claimed);
     endingAtHome.sort(BY_EXPIRY);
-    for (HoldTerms hold : endingAtHome) {
-      forHold(hold.position(), () -> claimIfThereIsRoom(hold));
+    for (HoldTerms hold : endingAtHome.subList(0, Math.min(endingAtHome.size(), mostClaims()))) {
+      forHold(hold.position(), () -> claimUnlessUnderWay(hold));
     }
     endingAtHome.clear();
   }
 
-  private void claimIfThereIsRoom(HoldTerms hold) {
-    if (hasRoomForClaims() && beginEnd(hold)) {
-      claimEnd(ledger.accounts().get(hold.position(), hold.rank()), hold.position());
+  private void claimUnlessUnderWay(HoldTerms hold) {
+    if (beginEnd(hold)) {
+      claimEnd(ledger.accounts().get(hold.position(), hold.rank()), hold);
     }
   }
 
-  /** Those that wait for earlier ends must leave room for other workspaces' holds. */
-  private boolean hasRoomForClaims() {
-    return claimedEnds < Math.max(1, node.expiringAtOnce() / 2);
+  private boolean mayBeAmongTheOldest(HoldTerms hold) {
+    return claimed.size() < mostClaims() || hold.expiresAtMs() < claimed.getLast().expiresAtMs();
   }
 
-  private void claimEnd(Account account, Position position) {
-    claimedEnds++;
-    escrow.holder(account).claim(new Command.Review(position), new Expiry(position, true));
+  private int mostClaims() {
+    return Math.max(1, node.expiringAtOnce() / 2);
+  }
+
+  private void claimEnd(Account account, HoldTerms hold) {
+    claimed.add(hold);
+    escrow.holder(account).claim(new Command.Review(hold.position()), new Expiry(hold));
   }
 
   /** False if it is under way already, or must wait for a later sweep. */
@@ -280,7 +298,7 @@ public final class HoldSweeper {
     expiring.remove(position);
     costly.computeIfPresent(
         position.workspace(), (_, ends) -> ends.remove(position) && ends.isEmpty() ? null : ends);
-    if (behind && expiring.size() <= node.expiringAtOnce() / 2) {
+    if (behind && reviewsUnderWay() <= node.expiringAtOnce() / 2) {
       behind = false;
       node.soon(this::sweep);
     }
@@ -288,24 +306,22 @@ public final class HoldSweeper {
 
   /** However it ends, a later sweep finds the hold again if it is still there. */
   private final class Expiry implements Claimant {
-    private final Position position;
-    private final boolean claimed;
+    private final HoldTerms hold;
 
-    Expiry(Position position, boolean claimed) {
-      this.position = position;
-      this.claimed = claimed;
+    Expiry(HoldTerms hold) {
+      this.hold = hold;
     }
 
     private void end() {
-      claimedEnds -= claimed ? 1 : 0;
-      expired(position);
+      claimed.remove(hold);
+      expired(hold.position());
     }
 
     @Override
     public void applied(Outcome outcome) {
       end();
       if (outcome instanceof KeyRecord && !costlyToCome.isEmpty()) {
-        reviewTheNextCostly(position.workspace());
+        reviewTheNextCostly(hold.position().workspace());
       }
     }
 
