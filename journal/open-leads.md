@@ -19,7 +19,6 @@ The bugs that are certain are in the [known issues](../docs/known-issues.md). Wh
 
 ### Bills
 
-- By reading, a deposed leader may replay a plain commit after a later leader has billed a higher report under that key (`EndedHoldAttempt`). The answer is the commit's first one and bills nothing, but its `billed` leaves that report out. No test was tried.
 - Three conversions of amounts near 2^53 from 0.6.0 showed odd figures, which nobody traced.
 - By reading, `Retry-After` takes a hold's expiry to free even the room of its reported work, so it can be early. It is always 5 for a subject's hold.
 - In seed 105826 of `21438b6c`, the nodes' zone tables differed by seconds. After 60 idle hours, a limit with alerts opened an empty past period that began 1 s after the end of the one before. That one seems to have been dropped by then.

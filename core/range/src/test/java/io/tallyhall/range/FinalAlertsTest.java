@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each row of an invoice gets one final alert, whatever outage came between. */
 @ParameterizedClass
@@ -157,7 +156,6 @@ class FinalAlertsTest {
   }
 
   @Test
-  @ExpectedToFail("The periods after the change are judged by the old list")
   void soItDoesIfTheLimitRollsOver() {
     var rolling = new PlanLimit("tokens", TOLD.withRollover(500), 100);
     rig.ask(PlanChange.put(Plan.of("rolling", rolling), false, 0));

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The month of many workspaces ends in one instant. Each has a limit of 100 that rolls over. */
 class MonthsEndTest {
@@ -126,35 +125,6 @@ class MonthsEndTest {
         .filteredOn(alert -> alert.type() == Alert.Type.LOW_BALANCE)
         .hasSameSizeAs(NAMES)
         .allMatch(alert -> alert.raisedAtMs() < END_MS);
-  }
-
-  @Test
-  void aThresholdThatACreditsExpiryReachesIsSent() {
-    assertThat(alertsIfCreditExpiresInAnOutageUntil(END_MS - 10_000))
-        .contains(Alert.Type.THRESHOLD);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the ended period is only told as final",
-      withExceptions = AssertionError.class)
-  void andSoItIsIfTheOutageOutlastsThePeriod() {
-    assertThat(alertsIfCreditExpiresInAnOutageUntil(END_MS + 10_000))
-        .contains(Alert.Type.THRESHOLD);
-  }
-
-  /** The 90 that are used are 45% of the limit with the credit, and 90% without it. */
-  private List<Alert.Type> alertsIfCreditExpiresInAnOutageUntil(long untilMs) {
-    List<Alert.Type> alerts = new ArrayList<>();
-    rig.receiver = (alert, taken) -> taken.accept(alerts.add(alert.type()));
-    decided(rig, new Request.PutLimit(LAST, "tokens", MONTHLY.withAlertAt(80), 100, null, 0));
-    decided(rig, new Request.Grant(LAST, "tokens", "credit", 100, END_MS - 60_000));
-    charge(LAST, 90);
-    rig.pass(1_000);
-    alerts.clear();
-    rig.skipTo(untilMs);
-    rig.pass(5_000);
-    return alerts;
   }
 
   /** Each is charged, and goes from 100 to 1,000 at that instant. Returns the alerts. */

@@ -142,6 +142,20 @@ class ReportTest {
     assertThat(found).isEmpty();
   }
 
+  /** Whatever a later leader has billed since, the resend learns no less than its original did. */
+  @Test
+  void aDeposedLeaderRepeatsOnlyTheFirstAnswerOfAPlainCommit() {
+    reserve(1_000, 1, 10, 1_000);
+    var first = (Answer.Committed) rig.ask(Decide.commit(SHOP, key, tokens(7)));
+    rig.ranges.getFirst().frozen = true;
+    assertThat(rig.ask(Decide.commit(SHOP, key, tokens(7))))
+        .isEqualTo(new Answer.Committed(first.amounts(), first.shortfall(), true));
+
+    List<Answer> higher = rig.send(Decide.commit(SHOP, key, tokens(9)));
+    rig.settle();
+    assertThat(higher).isEmpty();
+  }
+
   @Test
   void aKeyThatIsUsedAgainDoesNotInheritLateWork() {
     reserve(1_000, 1, 10, 100);

@@ -53,6 +53,20 @@ public record Alerts(List<AlertWatch> watches, List<Alert> unsent) {
         .orElse(Long.MAX_VALUE);
   }
 
+  /**
+   * After a period's limit has changed as of that instant. A look could not tell a late change from
+   * credit that has moved on, so it would go by the limit from before. From cluster format 8.
+   */
+  public static void followLateChange(Account home, int limit, long asOfMs, long entryMs) {
+    Allotment pool = home.peek(limit, asOfMs);
+    AlertWatch watch = home.alerts().watchOf(limit, pool);
+    if (watch != null && pool.period().endMs() <= entryMs && home.limitSet().limit(limit).live()) {
+      long cap = pool.pool().cap() + watch.history().takenOver();
+      var followed = List.of(watch.withCap(cap, home.roomVersion(), true));
+      home.setAlerts(home.alerts().plus(new Alerts(followed, List.of())));
+    }
+  }
+
   public Alerts without(Set<Position> ids) {
     return new Alerts(watches, unsent.stream().filter(alert -> !ids.contains(alert.id())).toList());
   }

@@ -301,6 +301,13 @@ public final class WalletKeeper {
       rest(current);
     }
     announce(rose);
+    // No wallet keeps receipts before cluster format 8.
+    if (home.hasAlerts()
+        && wallet.keepsReceipts()
+        && current != null
+        && schedule.reachedMs < current.periodEndMs()) {
+      Alerts.followLateChange(home, current.limit(), current.periodEndMs() - 1, entryMs);
+    }
   }
 
   private void conform(Statement statement, long size) {

@@ -12,8 +12,10 @@ import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.ledger.budget.Denials;
+import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.UsageRows;
 import io.tallyhall.ledger.command.AlertCommand.Count;
 import io.tallyhall.ledger.limits.Limit;
@@ -70,19 +72,21 @@ public class AlertRules {
   }
 
   /** Before that limit is put. A period is judged by the list that stood at its end. */
-  static void keepListsOfEndedPeriods(Account home, Limit put, long nowMs) {
+  static void keepListsOfEndedPeriods(LedgerState ledger, Account home, Limit put) {
     Limit before = home.limitSet().find(put.name(), put.spec());
     if (before != null
         && !before.spec().extras().watchedAt().equals(put.spec().extras().watchedAt())) {
-      replace(
-          home,
-          home.alerts().watches().stream()
-              .filter(
-                  watch ->
-                      watch.budget().limit() == put.id()
-                          && home.peek(watch.budget()).period().endMs() <= nowMs)
-              .map(watch -> watch.keepingTheListOf(before))
-              .toList());
+      List<AlertWatch> listed = new ArrayList<>();
+      for (AlertWatch watch : home.alerts().watches()) {
+        boolean isOwn = watch.budget().limit() == put.id();
+        if (isOwn && home.peek(watch.budget()).period().endMs() <= ledger.timeMs()) {
+          listed.add(watch.keepingTheListOf(before));
+        } else if (isOwn && ledger.usesFormat8() && watch.history().listAtEnd() != null) {
+          // The change is late, and a look has found this later period over.
+          listed.add(watch.keeping(put.spec().extras().watchedAt()));
+        }
+      }
+      replace(home, listed);
     }
   }
 
@@ -208,21 +212,16 @@ public class AlertRules {
       long decidedUntilMs =
           ledger.usesFormat8() && !ended ? Math.min(nowMs, home.changeDueAtMs() - 1) : nowMs;
       boolean hasItsLimit = UsageRows.hasItsLimit(home, limit.id(), pool, decidedUntilMs);
-      // Credit that moves on lowers a past period's limit, which is no cause for an alert. Nor is a
-      // takeover that is under way.
-      long cap =
-          before.history().takenOver() > 0 && !hasItsLimit
-              ? before.cap()
-              : Math.max(
-                  withTakenOver(before, pool.pool().cap()),
-                  ended || !limit.live() ? before.cap() : 0);
       AlertWatch watch =
           before
-              .withCap(cap, home.roomVersion(), numbersDenialsApart())
+              .withCap(
+                  capToJudgeBy(before, limit, hasItsLimit),
+                  home.roomVersion(),
+                  numbersDenialsApart())
               .lookingAt(ended ? Answer.NEVER : pool.period().endMs());
       Count count =
           home.isShared()
-              ? counted.get(watch.budget())
+              ? withRefundsOfHome(counted.get(watch.budget()))
               : new Count(
                   watch.budget(), pool.counters(), ended && pool.counters().openHolds() == 0);
       if (count != null) {
@@ -244,6 +243,33 @@ public class AlertRules {
     List<Alert> unsent = home.alerts().unsent();
     return new Alerts(
         kept, raised.isEmpty() ? unsent : Stream.concat(unsent.stream(), raised.stream()).toList());
+  }
+
+  /**
+   * Credit that moves on lowers a past period's limit, which is no cause for an alert. Nor is a
+   * takeover that is under way. But a cut is one, even if the period ends before it is paid.
+   */
+  private long capToJudgeBy(AlertWatch watch, Limit limit, boolean hasItsLimit) {
+    Allotment pool = home.peek(watch.budget());
+    boolean ended = pool.period().endMs() <= nowMs;
+    if (ledger.usesFormat8() && ended && limit.live() && pool.pool().isBeingCut()) {
+      return Math.min(watch.cap(), withTakenOver(watch, pool.pool().capOncePaid()));
+    } else if (watch.history().takenOver() > 0 && !hasItsLimit) {
+      return watch.cap();
+    }
+    return Math.max(
+        withTakenOver(watch, pool.pool().cap()), ended || !limit.live() ? watch.cap() : 0);
+  }
+
+  /** A refund raises the limit at home before its holder counts it. A row shows both or neither. */
+  private @Nullable Count withRefundsOfHome(@Nullable Count count) {
+    if (count == null || count.closed() || !ledger.usesFormat8()) {
+      return count;
+    }
+    long room = home.peek(count.budget()).pool().adjustments().refunded();
+    long uncounted = Math.max(0, room - count.sum().refunded().room());
+    var refunds = new BudgetCounters(0, 0, 0, 0, 0, new Refunded(uncounted, uncounted));
+    return new Count(count.budget(), count.sum().plus(refunds), false);
   }
 
   /** Those whose periods are still stored, and one for each new period. */

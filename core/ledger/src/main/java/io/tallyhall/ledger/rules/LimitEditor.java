@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.budget.WalletKeeper;
@@ -81,7 +82,7 @@ public class LimitEditor {
 
   /** Returns the limit as it is to be put. */
   protected Limit prepare(Limit limit, Period current) {
-    AlertRules.keepListsOfEndedPeriods(account, limit, ledger.timeMs());
+    AlertRules.keepListsOfEndedPeriods(ledger, account, limit);
     if (ledger.usesFormat8()) {
       UncountedRaises.beforePutting(account, limit, ledger.timeMs());
     }
@@ -90,6 +91,9 @@ public class LimitEditor {
 
   protected void watchForAlerts(Limit put) {
     AlertRules.watchFrom(account, put, ledger.timeMs());
+    if (ledger.usesFormat8() && account.hasAlerts()) {
+      Alerts.followLateChange(account, put.id(), ledger.timeMs(), ledger.entryTimeMs());
+    }
   }
 
   protected boolean wentInAnEarlierPeriod(Limit limit) {

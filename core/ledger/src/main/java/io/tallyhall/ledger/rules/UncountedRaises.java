@@ -12,7 +12,8 @@ import java.util.List;
 /**
  * A waiting change of a split workspace cannot wait for a census, since nothing is decided until it
  * is made. So each holder notes its work as it learns of a raise, and home judges the sum by the
- * old limit, however late it comes. From cluster format 8.
+ * old limit, however late it comes. A sole holder does the same, since a late change may follow a
+ * credit's expiry with no look in between. From cluster format 8.
  */
 final class UncountedRaises {
   private UncountedRaises() {}
@@ -35,7 +36,8 @@ final class UncountedRaises {
   /** At home. Any other change has had its census, and makes the holders' notes stale. */
   static void beforePutting(Account home, Limit put, long nowMs) {
     Limit before = home.limitSet().find(put.name(), put.spec());
-    if (!home.isShared()
+    boolean hasWaited = home.changeDueAtMs() <= nowMs;
+    if (!(home.isShared() || hasWaited)
         || before == null
         || !hidesThresholds(before, put)
         || !home.hasPeriod(put.id(), nowMs)) {
@@ -43,7 +45,7 @@ final class UncountedRaises {
     }
     AlertWatch watch = AlertRules.watchOf(home, home.budgetAt(put.id(), nowMs));
     AlertWatch.Uncounted uncounted = null;
-    if (home.changeDueAtMs() <= nowMs) {
+    if (hasWaited) {
       Allotment pool = home.touch(put.id(), nowMs);
       pool.noteRaise();
       uncounted =
