@@ -1799,6 +1799,7 @@ components:
       properties:
         status: { enum: [ok] }
         grants: { type: array, items: { $ref: "#/components/schemas/Balance" } }
+        expired: { type: array, items: { $ref: "#/components/schemas/Balance" }, description: "Credit that expired with something left, the latest first. It is missing if there is none." }
     TakenBack:
       type: object
       additionalProperties: false

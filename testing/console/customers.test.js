@@ -133,6 +133,22 @@ test("shows past periods, expired credit and whose a hold is, with dates on two 
   assert.match(await shown(), /The period before.*users.*UTC\s+40\s+0\s+0\s+0\s+yes/s);
 });
 
+test("shows credit that has expired on a limit whose period never ends", async () => {
+  const limit = "workspaces/prepaid/limits/tokens";
+  await api("PUT", limit, { limit: 0, period: "lifetime" });
+  const expiresAt = new Date(Date.now() + 15_000).toISOString();
+  await api("POST", `${limit}/grants`, { key: HOSTILE, amount: 77, expires_at: expiresAt });
+  await charge("prepaid", "k", 30);
+  while (!(await api("GET", `${limit}/grants`)).expired) {
+    await page.waitForTimeout(200);
+  }
+
+  await open("workspace?workspace=prepaid");
+  await see("Expired unspent");
+  assert.match(await row(HOSTILE), /on tokens\s+77\s+47\s.*UTC/s);
+  await screenshot("expired-credit");
+});
+
 test("gives a refusal as a sentence", async () => {
   const json = { status: "unauthorized", message: "the token is not known" };
   await page.route("**/v1/**", (route) => route.fulfill({ status: 401, json }));

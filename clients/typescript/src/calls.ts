@@ -338,8 +338,8 @@ export class Calls {
     }));
   }
 
-  /** The limit's grants that have something left. */
-  grants(workspace: string, name: string): Promise<Ok<{ grants: Balance[] }>> {
+  /** The limit's grants that have something left, and any credit that has expired unspent. */
+  grants(workspace: string, name: string): Promise<Ok<{ grants: Balance[]; expired?: Balance[] }>> {
     return this.#ask(() => ({
       op: "grants",
       method: "GET",

@@ -217,6 +217,7 @@ class Answer:
     subject_overrides: Amounts | None = None
     answers: list["Answer"] | None = None
     grants: list[Balance] | None = None
+    expired: list[Balance] | None = None
     plans: list[Plan] | None = None
     settings: WorkspaceSettings | None = None
     suspended: bool = False
@@ -291,6 +292,7 @@ _LISTS = {
     "members": MemberUsage,
     "limits": Limit,
     "grants": Balance,
+    "expired": Balance,
     "rows": FeedRow,
     "history": HistoryRow,
 }

@@ -48,7 +48,8 @@ export function planButton(workspace) {
     if (plans?.length === 0) {
       throw new Error("The cluster has no plans. Make one with “tallyhall plans”.");
     }
-    const before = { settings, limits, plans, grants: await grantsOf(workspace, limits) };
+    const { grants } = await grantsOf(workspace, limits);
+    const before = { settings, limits, plans, grants };
     const choice = plans
       ? element(
           "select",

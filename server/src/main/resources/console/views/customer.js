@@ -81,15 +81,24 @@ export function warnings({ suspended, pending }) {
  * @param {Limit[]} limits
  */
 export async function grantList(workspace, limits) {
-  const all = await grantsOf(workspace, limits);
-  const grants = table(all, {
+  const { grants, expired } = await grantsOf(workspace, limits);
+  const live = table(grants, {
     Grant: ({ key, name }) => remark(key, `on ${name}`),
     Amount: (grant) => grant.amount,
     Left: (grant) => grant.left,
     Expires: (grant) => instant(grant.expires_at),
     "": ({ name, key }) => (key === "rollover" ? "" : takeBackButton(workspace, name, key)),
   });
+  const lapsed = table(expired, {
+    Credit: ({ key, name }) => remark(key, `on ${name}`),
+    Amount: (credit) => credit.amount,
+    Unspent: (credit) => credit.left,
+    Expired: (credit) => instant(credit.expires_at),
+  });
   const gone =
-    "A grant leaves this list once it is spent or has expired, and its key can still be looked up. Credit that expired is shown with its period, once that is final.";
-  return all.length > 0 ? [heading("Grants and credit"), grants, note(gone)] : [];
+    "A grant leaves this list once it is spent or has expired, and its key can still be looked up.";
+  return [
+    ...(grants.length > 0 ? [heading("Grants and credit"), live, note(gone)] : []),
+    ...(expired.length > 0 ? [heading("Expired unspent"), lapsed] : []),
+  ];
 }

@@ -340,7 +340,12 @@ public sealed interface Answer {
     }
   }
 
-  record Balances(List<Balance> grants) implements Ok {}
+  /** {@code expired} has the credit that expired with something left, the latest first. */
+  record Balances(List<Balance> grants, List<Balance> expired) implements Ok {
+    public Balances(List<Balance> grants) {
+      this(grants, List.of());
+    }
+  }
 
   /** The result of a read or of a limit change. */
   sealed interface Ok extends Answer {

@@ -6,6 +6,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.RoomAhead;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Grants that outlast their period, the room that they will give, and taking any grant back. */
@@ -20,6 +21,7 @@ final class CreditCodec implements FeatureCodec {
   private static final int BALANCES = 32;
   private static final int TAKEN_BACK = 33;
   private static final int OUTLOOK = 72;
+  private static final int EXPIRED_CREDIT = 211;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
@@ -58,14 +60,10 @@ final class CreditCodec implements FeatureCodec {
   @Override
   public boolean write(Answer answer, int version, ByteWriter out) {
     if (answer instanceof Answer.Balances a) {
-      out.u8(BALANCES)
-          .list(
-              a.grants(),
-              (it, to) ->
-                  to.string(it.key())
-                      .varint(it.amount())
-                      .varint(it.expiresAtMs())
-                      .varint(it.left()));
+      if (!a.expired().isEmpty() && version > Hello.OLDEST_VERSION) {
+        out.u8(EXPIRED_CREDIT).list(a.expired(), CreditCodec::writeBalance);
+      }
+      out.u8(BALANCES).list(a.grants(), CreditCodec::writeBalance);
     } else if (answer instanceof Answer.Outlook a) {
       out.u8(OUTLOOK)
           .list(a.limits(), (row, to) -> row.write(LimitUsage.Form.WHOLE, to))
@@ -87,12 +85,8 @@ final class CreditCodec implements FeatureCodec {
   @Override
   public @Nullable Answer readAnswer(int tag, ByteReader in) {
     return switch (tag) {
-      case BALANCES ->
-          new Answer.Balances(
-              in.list(
-                  from ->
-                      new Answer.Balance(
-                          from.string(), from.varint(), from.varint(), from.varint())));
+      case BALANCES -> new Answer.Balances(in.list(CreditCodec::readBalance));
+      case EXPIRED_CREDIT -> readWithExpired(in);
       case OUTLOOK ->
           new Answer.Outlook(
               in.list(from -> LimitUsage.read(LimitUsage.Form.WHOLE, from)),
@@ -105,5 +99,20 @@ final class CreditCodec implements FeatureCodec {
       case TAKEN_BACK -> new Answer.TakenBack(in.varint(), in.bool());
       default -> null;
     };
+  }
+
+  private static @Nullable Answer readWithExpired(ByteReader in) {
+    List<Answer.Balance> expired = in.list(CreditCodec::readBalance);
+    return in.u8() == BALANCES
+        ? new Answer.Balances(in.list(CreditCodec::readBalance), expired)
+        : null;
+  }
+
+  private static void writeBalance(Answer.Balance it, ByteWriter out) {
+    out.string(it.key()).varint(it.amount()).varint(it.expiresAtMs()).varint(it.left());
+  }
+
+  private static Answer.Balance readBalance(ByteReader in) {
+    return new Answer.Balance(in.string(), in.varint(), in.varint(), in.varint());
   }
 }

@@ -35,6 +35,13 @@ class AnswersOfVersion5Test {
   }
 
   @Test
+  void aListOfGrantsCarriesExpiredCredit() {
+    var live = List.of(new Answer.Balance("k", 4, 5, 3));
+    var expired = List.of(new Answer.Balance("e", 9, 2, 1));
+    assertAdds("d3010165090201", new Answer.Balances(live), new Answer.Balances(live, expired));
+  }
+
+  @Test
   void aHelloSaysWhetherItWantsWaits() {
     for (Hello hello : List.of(Hello.of("t", true), Hello.of("", true), Hello.of("t"))) {
       byte[] frame = hello.toFrame();

@@ -21,6 +21,10 @@ public final class GrantsCommand {
     @Override
     void show(JsonNode answer, PrintWriter out) {
       TextTable.print(out, answer.path("grants"), "key", "amount", "left", "expires_at");
+      if (answer.has("expired")) {
+        out.println("Expired unspent:");
+        TextTable.print(out, answer.path("expired"), "key", "amount", "left", "expires_at");
+      }
     }
   }
 

@@ -380,6 +380,28 @@ class CreditsTest {
     assertThat(rig.balance(ways - 1).free()).isGreaterThan(10);
   }
 
+  @Test
+  void creditThatExpiredUnspentIsListedApartTheLatestFirst() {
+    long firstMs = Rig.START_MS + HOUR_MS;
+    grant("spent", 20, firstMs);
+    grant("half spent", 60, firstMs + HOUR_MS);
+    grant("untouched", 7, firstMs + 2 * HOUR_MS);
+    grant("taken back", 9, firstMs + 2 * HOUR_MS);
+    grant("lasting", 5, Answer.NEVER);
+    assertThat(charge(150)).isEqualTo(Status.ALLOWED);
+    takeBack("taken back");
+
+    rig.skipTo(firstMs + 3 * HOUR_MS);
+
+    assertThat(decided(rig, new Request.ListGrants(SHOP, "tokens")))
+        .isEqualTo(
+            new Answer.Balances(
+                List.of(new Answer.Balance("lasting", 5, Answer.NEVER, 5)),
+                List.of(
+                    new Answer.Balance("untouched", 7, firstMs + 2 * HOUR_MS, 7),
+                    new Answer.Balance("half spent", 60, firstMs + HOUR_MS, 30))));
+  }
+
   private void assertRoom(long room) {
     assertThat(charge(room + 1)).isEqualTo(Status.DENIED);
     assertThat(charge(room)).isEqualTo(Status.ALLOWED);

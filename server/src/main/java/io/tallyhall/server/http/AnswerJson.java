@@ -154,7 +154,12 @@ final class AnswerJson {
       case WorkspaceView view -> new PlanJson(json).write(view);
       case PlanView view -> new PlanJson(json).write(view);
       case PlanList list -> objects("plans", list.plans(), new PlanJson(json)::write);
-      case Answer.Balances left -> objects("grants", left.grants(), this::balance);
+      case Answer.Balances left -> {
+        objects("grants", left.grants(), this::balance);
+        if (!left.expired().isEmpty()) {
+          objects("expired", left.expired(), this::balance);
+        }
+      }
       case Answer.Holds page -> {
         objects("holds", page.holds(), this::openHold);
         cursor(page.next());

@@ -149,6 +149,10 @@ public record Wallets(Account account) {
     return wallet(limit).balancesAfter(all - tally.counted.work());
   }
 
+  public List<Balance> expiredCredit(int limit) {
+    return wallet(limit).expiredCredit();
+  }
+
   /** Whether a change that must wait may be made after one. */
   public boolean awaitACensus() {
     return account.isShared() && (areOpening() || !beingCounted().isEmpty());

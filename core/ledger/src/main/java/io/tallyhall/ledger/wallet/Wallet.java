@@ -277,6 +277,14 @@ public final class Wallet {
     return trial.balances();
   }
 
+  /** The credit that expired with something left, for as long as its key is remembered. */
+  public List<Balance> expiredCredit() {
+    return state.sources.stream()
+        .filter(it -> it.kind == Source.Kind.EXPIRING_CREDIT && it.hasExpired() && it.left > 0)
+        .map(source -> new Balance(Grant.of(source), source.left, 0))
+        .toList();
+  }
+
   public Optional<Grant> findGrant(String key) {
     return state.findGrant(key).map(Grant::of);
   }

@@ -11,6 +11,7 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Credit;
 import io.tallyhall.ledger.budget.CreditPools.Place;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.wallet.Balance;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -55,17 +56,23 @@ final class GrantsReader extends CensusWaiter {
     Budget budget = account.budgetAt(live.id(), timeMs);
     Allotment pool = account.peek(budget);
     long work = requireNonNull(census.total(budget)).standing().work();
+    long periodEndMs = pool.period().endMs();
     return new Answer.Balances(
-        account.wallets().balances(live.id(), pool, work).stream()
-            .map(
-                it ->
-                    new Answer.Balance(
-                        it.grant().key(),
-                        Math.max(it.grant().amount(), it.left()),
-                        requireNonNullElse(it.grant().expiresAtMs(), pool.period().endMs()),
-                        it.left()))
-            .sorted(Comparator.comparingLong(Answer.Balance::expiresAtMs))
-            .toList());
+        byExpiry(account.wallets().balances(live.id(), pool, work), periodEndMs),
+        byExpiry(account.wallets().expiredCredit(live.id()), periodEndMs).reversed());
+  }
+
+  private static List<Answer.Balance> byExpiry(List<Balance> balances, long periodEndMs) {
+    return balances.stream()
+        .map(
+            it ->
+                new Answer.Balance(
+                    it.grant().key(),
+                    Math.max(it.grant().amount(), it.left()),
+                    requireNonNullElse(it.grant().expiresAtMs(), periodEndMs),
+                    it.left()))
+        .sorted(Comparator.comparingLong(Answer.Balance::expiresAtMs))
+        .toList();
   }
 
   /** For grants that have yet to go into a wallet. */
