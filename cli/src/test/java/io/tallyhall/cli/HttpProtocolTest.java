@@ -20,7 +20,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules of HTTP itself, and what proxies and load balancers expect. */
 @ExtendWith(ProcessCluster.Shared.class)
@@ -88,7 +87,6 @@ class HttpProtocolTest {
   }
 
   @Test
-  @ExpectedToFail("a socket that ends while reading is paused is not put back into epoll")
   void aLongPipelineIsAnsweredAfterTheCallerHasEndedItsSide() throws IOException {
     try (Socket socket = connect()) {
       send(socket, decide("charge", "a", ONE, "").repeat(300));

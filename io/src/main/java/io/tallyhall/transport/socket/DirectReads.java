@@ -41,7 +41,7 @@ final class DirectReads implements IoHandler {
     if (handle instanceof EpollIoHandle epoll && handle instanceof Channel.Unsafe inside) {
       Shortcut shortcut = new Shortcut(epoll);
       inside.voidPromise().channel().attr(SHORTCUT).set(shortcut);
-      return poller.register(shortcut);
+      return new LastingRegistration(poller.register(shortcut));
     }
     return poller.register(handle);
   }
