@@ -1,6 +1,6 @@
 # The causes of the bugs
 
-This page groups the 638 reports in [bugs/](bugs/) by cause. Read it before you add a mechanism, since most new bugs are of a kind that is already here.
+This page groups the 639 reports in [bugs/](bugs/) by cause. Read it before you add a mechanism, since most new bugs are of a kind that is already here.
 
 The groups are model-labelled. One model read each report's title and the first 190 characters of its cause, and gave it one label, with no second opinion.
 Many reports have several causes or tell of several bugs, so the counts are exact for the labels and only rough for the bugs. They also show where the testing went.
@@ -17,7 +17,7 @@ A rule prevents 3 of the causes, with 136 reports, though the code that follows 
 | [A call in doubt was repeated, or taken for refused](#a-call-in-doubt-was-repeated-or-taken-for-refused) | `late-or-repeated-call` | 41 | Partly |
 | [A wrong clock was believed, or a right one was not](#a-wrong-clock-was-believed-or-a-right-one-was-not) | `clock-believed` | 39 | Partly |
 | [Status or readiness took a partial view for the whole](#status-or-readiness-took-a-partial-view-for-the-whole) | `health-from-partial-view` | 38 | No |
-| [A client's scope lost or misbilled its work](#a-clients-scope-lost-or-misbilled-its-work) | `scope-lost-work` | 36 | Partly |
+| [A client's scope lost or misbilled its work](#a-clients-scope-lost-or-misbilled-its-work) | `scope-lost-work` | 37 | Partly |
 | [An export, alert or view left something out](#an-export-alert-or-view-left-something-out) | `view-left-things-out` | 28 | No |
 | [A move, drain or repair met a state that it had not foreseen](#a-move-drain-or-repair-met-a-state-that-it-had-not-foreseen) | `placement-missed-a-state` | 25 | No |
 | [Two releases disagreed](#two-releases-disagreed) | `mixed-releases` | 24 | Partly |

@@ -4,14 +4,18 @@ import json
 import time
 from collections.abc import Callable
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import httpx
-from tallyhall import AsyncClient, Bill, Client
-from tallyhall._batching import entry
+from tallyhall import AsyncClient, Bill, Client, _nodes, _resending
+from tallyhall._batching import batcher, entry
+from tallyhall._http import async_sender, blocking_sender, lines
 
 # A scripted answer is never late, however crowded the machine.
 entry.LATE_ANSWER_SECONDS = 60
+# Those that read a call's deadline.
+TIMED_MODULES = _resending, batcher, entry, _nodes, async_sender, blocking_sender, lines
 
 AT = "2027-01-01T00:00:00Z"
 ONE = {"tokens": 1}
@@ -29,8 +33,8 @@ URLS = ["http://a.invalid", "http://b.invalid"]
 
 def table(name: str) -> list[list[str]]:
     """The rows of a table that all clients share."""
-    lines = (Path(__file__).parents[2] / "conformance" / name).read_text().splitlines()
-    return [line.split(",") for line in lines if not line.startswith("#")]
+    rows = (Path(__file__).parents[2] / "conformance" / name).read_text().splitlines()
+    return [row.split(",") for row in rows if not row.startswith("#")]
 
 
 def refusal(status: str) -> dict[str, str]:
@@ -66,12 +70,10 @@ class Script(httpx.MockTransport):
         self.outcomes = outcomes
         self.echoes = True
         self.requests: list[httpx.Request] = []
-        self._end_patience: Callable[[], None] = lambda: None
 
     def _answer(self, request: httpx.Request) -> httpx.Response:
         outcome = self.outcomes[min(len(self.requests), len(self.outcomes) - 1)]
         self.requests.append(request)
-        self._end_patience()
         if callable(outcome):
             outcome = outcome(json.loads(request.content))
         if isinstance(outcome, Exception):
@@ -87,21 +89,20 @@ class Script(httpx.MockTransport):
         return httpx.Response(code, json=body)
 
     def client(self, timeout: float = 60) -> Client:
-        client = Client(URLS, timeout=timeout, transport=self)
-        self._wait_for_an_opening_answer(client)
-        return client
+        self.keep_time_if_short(timeout)
+        return Client(URLS, timeout=timeout, transport=self)
 
     def async_client(self, timeout: float = 60) -> AsyncClient:
-        client = AsyncClient(URLS, timeout=timeout, transport=self)
-        self._wait_for_an_opening_answer(client)
-        return client
+        self.keep_time_if_short(timeout)
+        return AsyncClient(URLS, timeout=timeout, transport=self)
 
-    def _wait_for_an_opening_answer(self, client: Client | AsyncClient) -> None:
-        """A short timeout is meant for what follows, and a crowded machine could miss it."""
-        resender, timeout = client._resender, client._resender.timeout
-        if self.outcomes[:1] == (ALLOWED,) and len(self.outcomes) > 1:
-            resender.timeout = 60
-            self._end_patience = lambda: setattr(resender, "timeout", timeout)
+    def keep_time_if_short(self, timeout: float) -> None:
+        """Each request takes 10 ms and nothing else takes any, however crowded the machine."""
+        if timeout < 1:
+            start = time.monotonic()
+            clock = SimpleNamespace(monotonic=lambda: start + 0.01 * len(self.requests))
+            for module in TIMED_MODULES:
+                vars(module)["time"] = clock
 
     def bodies(self) -> list[Any]:
         return [json.loads(request.content) for request in self.requests]

@@ -164,6 +164,7 @@ def test_a_client_goes_back_to_its_own_node_only_once_that_is_ready(
 def test_a_password_is_sent_and_never_shown(caplog: pytest.LogCaptureFixture) -> None:
     caplog.set_level(logging.INFO)
     script = Script((502, "no"), LOST)
+    script.keep_time_if_short(0.2)
     answer = Client("http://a:s%40cret@b.invalid", timeout=0.2, transport=script).check("w", ONE)
     assert script.requests[0].headers["authorization"] == "Basic YTpzQGNyZXQ="
     with pytest.raises(ValueError, match="URLs") as raised:

@@ -30,6 +30,8 @@ class Node(httpx.MockTransport):
     def __init__(self) -> None:
         super().__init__(self._respond)
         self.answers: dict[str, str] = {}
+        self.passed = 0
+        self.suspending: object = None
         self.owners: list[str] = []
         # Each by what a resend repeats.
         self.calls: dict[object, str] = {}
@@ -56,7 +58,12 @@ class Node(httpx.MockTransport):
             kind = "final" if call.get("final") else "running"
         name = f"{kind} {tokens}"
         said = self.answers.get("finish" if "finish_only" in call else kind, "ok")
-        self.calls[name, call["key"], call["first_sent_at"]] = name
+        identity = name, call["key"], call["first_sent_at"]
+        if said == "suspends":
+            if not self.suspending and identity not in self.calls:
+                self.suspending, self.passed = identity, self.passed + 85_000
+            said = "ok" if identity == self.suspending else "expired"
+        self.calls[identity] = name
         if said not in ("ok", "late") and (tokens or said != "no_limit"):
             meter = {"meter": "tokens"} if said == "no_limit" else {}
             return ANSWERS.get(said) or refusal(said) | meter
@@ -71,7 +78,7 @@ class Node(httpx.MockTransport):
 
 class Steps:
     def __init__(self, timeout: str) -> None:
-        self.node, self.passed = Node(), 0
+        self.node = Node()
         self._timeout = 2 if timeout == "short" else 60
         self._options: dict[str, Any] = {"key": str(uuid.uuid4()), "ttl": 600}
         self._client, self._scope, self._crowd = self._connect(), ExitStack(), ExitStack()
@@ -131,7 +138,7 @@ class Steps:
                 for _ in range(int(count)):
                     self._crowd.enter_context(client.reservation("crowd", NINE, ttl=600))
             case ["pass", seconds]:
-                self.passed += int(seconds)
+                self.node.passed += int(seconds)
             case ["node", kind, answer]:
                 self.node.answers[kind] = answer
             case ["await", kind, tokens]:
@@ -140,6 +147,8 @@ class Steps:
                     background().start(scope_of_hold._resend(), scope_of_hold.send)
                 self._awaited.append(name := f"{kind} {tokens}")
                 until(lambda: [*self.node.calls.values()].count(name) >= self._awaited.count(name))
+            case ["settled"]:
+                until(lambda: self._hold.settlement)
             case _:
                 pytest.fail(f"no step is called {step}")
 
@@ -154,7 +163,8 @@ def test_the_table(row: list[str], monkeypatch: pytest.MonkeyPatch) -> None:
     _, timeout, script, bills = row
     steps = Steps(timeout)
     clocks = SimpleNamespace(
-        monotonic=lambda: time.monotonic() + steps.passed, time=lambda: time.time() + steps.passed
+        monotonic=lambda: time.monotonic() + steps.node.passed,
+        time=lambda: time.time() + steps.node.passed,
     )
     for module in _scope, _tally:
         monkeypatch.setattr(module, "time", clocks)

@@ -528,6 +528,7 @@ export class Scope implements Reservation {
   /** Every call of the scope passes here. None takes longer than `withinMs`. */
   #calls(withinMs?: number, isWanted?: () => boolean): Calls {
     const ask = async (call: Call): Promise<AnyAnswer> => {
+      const askedAt = Date.now();
       const first = await (withinMs && !isWanted
         ? this.resender.sendWithin(call, withinMs)
         : this.resender.send(call, withinMs, isWanted));
@@ -535,7 +536,7 @@ export class Scope implements Reservation {
       const answer =
         call.op === "reserve" && !followingUp.has(this) ? first : (first.cause ?? first);
       this.#log.heard(call, answer as Decision);
-      this.#tally.heard(answer as Decision);
+      this.#tally.heard(answer as Decision, askedAt);
       if (this.#spooled && this.#tally.isSafe(this.#spooled)) {
         this.#fallback?.spool.drop(this.key);
         this.#spooled = undefined;

@@ -42,9 +42,10 @@ export class Tally {
     this.totals = this.covered = this.sent = mapAmounts(log.reserved, () => 0);
   }
 
-  heard(answer: Decision | Extension | Settled): void {
+  /** The machine may have been suspended since `askedAt`, with the answer unread. */
+  heard(answer: Decision | Extension | Settled, askedAt: number): void {
     if (("hold" in answer && answer.hold === "open") || answer.status === "extended") {
-      this.#seenOpenAt = Date.now();
+      this.#seenOpenAt = Math.max(this.#seenOpenAt, askedAt);
     }
     if (answer.status === "reported") {
       this.#stored = highest(answer.amounts, this.#stored);

@@ -26,6 +26,7 @@ const ANSWERS = {
 
 class Node {
   answers = {};
+  passedMs = 0;
   owners = [];
   /** Each by what a resend repeats. */
   calls = new Map();
@@ -52,8 +53,16 @@ class Node {
     const kind = call.op.replace("report", call.final ? "final" : "running");
     const tokens = call.amounts?.tokens ?? 0;
     const name = `${kind} ${tokens}`;
-    const said = this.answers[call.finish_only ? "finish" : kind] ?? "ok";
-    this.calls.set(`${name} ${call.key} ${call.first_sent_at}`, name);
+    const identity = `${name} ${call.key} ${call.first_sent_at}`;
+    let said = this.answers[call.finish_only ? "finish" : kind] ?? "ok";
+    if (said === "suspends") {
+      if (!this.suspending && !this.calls.has(identity)) {
+        this.suspending = identity;
+        this.passedMs += 85_000_000;
+      }
+      said = identity === this.suspending ? "ok" : "expired";
+    }
+    this.calls.set(identity, name);
     if (said !== "ok" && said !== "late" && (tokens > 0 || said !== "no_limit")) {
       return ANSWERS[said] ?? refusal(said);
     }
@@ -86,13 +95,12 @@ const statusOf = (scope) =>
 for (const [name, timeout, script, bills] of table("scopes.csv")) {
   test(name, async (t) => {
     t.mock.method(console, "error", () => {});
-    let passedMs = 0;
+    const node = new Node();
     for (const clock of [performance, Date]) {
       const now = clock.now;
-      clock.now = () => now.call(clock) + passedMs;
+      clock.now = () => now.call(clock) + node.passedMs;
       t.after(() => Object.assign(clock, { now }));
     }
-    const node = new Node();
     const connect = () => clientWithNodesFetch(URLS, timeout === "short" ? 2_000 : 1e9, node.fetch);
     const options = { key: name };
     const [crowd, awaited] = [[], []];
@@ -151,9 +159,10 @@ for (const [name, timeout, script, bills] of table("scopes.csv")) {
         }
       },
       pass: (seconds) => {
-        passedMs += seconds * 1_000;
+        node.passedMs += seconds * 1_000;
       },
       node: (kind, answer) => Object.assign(node.answers, { [kind]: answer }),
+      settled: () => until(() => scope.hold.settlement),
       await: (kind, tokens) => {
         const count = (names) => [...names].filter((each) => each === `${kind} ${tokens}`).length;
         awaited.push(`${kind} ${tokens}`);

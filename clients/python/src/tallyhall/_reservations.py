@@ -122,10 +122,10 @@ class _Hold(Generic[Result]):
     def _count_from_zero(self) -> None:
         self.set({})
 
-    def _extended(self, answer: Answer) -> None:
+    def _extended(self, answer: Answer, asked_at: float) -> None:
         if answer.status != "extended":
             raise Refused("the hold was not extended", answer)
-        self._scope.heard("extend", answer)
+        self._scope.heard("extend", answer, asked_at)
 
     def _check_settled(self, failure: BaseException | None) -> None:
         is_ours = self._scope.pid == os.getpid() and not self._scope.is_spooled
@@ -152,7 +152,8 @@ class Reservation(_Hold[Answer]):
     def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
         if not self.unchecked:
-            self._extended(self._calls.extend(self._scope.workspace, self.key, ttl))
+            asked_at = time.time()
+            self._extended(self._calls.extend(self._scope.workspace, self.key, ttl), asked_at)
 
 
 class AsyncReservation(_Hold[Awaited]):
@@ -167,4 +168,5 @@ class AsyncReservation(_Hold[Awaited]):
     async def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
         if not self.unchecked:
-            self._extended(await self._calls.extend(self._scope.workspace, self.key, ttl))
+            asked_at = time.time()
+            self._extended(await self._calls.extend(self._scope.workspace, self.key, ttl), asked_at)

@@ -294,10 +294,10 @@ class Scope:
             self._follow_up = None
             self._leave_if_settled()
 
-    def heard(self, op: str, answer: Answer) -> None:
+    def heard(self, op: str, answer: Answer, asked_at: float) -> None:
         with self.lock:
             self.log.heard(op, answer)
-            self.tally.heard(answer)
+            self.tally.heard(answer, asked_at)
             if self._spool and self._spooled and self.tally.is_safe(self._spooled):
                 self._spool.drop(self.key)
                 self._spooled = None
@@ -388,6 +388,7 @@ class Scope:
         self, call: Call, at_most: float = math.inf, is_wanted: Callable[[], bool] | None = None
     ) -> Steps[Answer]:
         """Leaves out of a report or record each meter that has lost its limit."""
+        asked_at = time.time()
         answer = yield from self.resender.steps(call, at_most, is_wanted, self._tracing)
         if answer.meter and call.op != "reserve":
             # A report must name every meter, and a record only those with a limit.
@@ -397,7 +398,7 @@ class Scope:
             if any(rest.values()) and rest != call.body["amounts"]:
                 capped = Call(call.op, call.method, (), call.body | {"amounts": rest})
                 return (yield from self._ask(capped, at_most, is_wanted))
-        self.heard(call.op, answer)
+        self.heard(call.op, answer, asked_at)
         return answer
 
     def _extension(self) -> Call:

@@ -42,9 +42,10 @@ class Tally:
         self._pinned: Amounts | None = None
         self._next_record_key = self._key_after_pinned = self._first_sent_at = ""
 
-    def heard(self, answer: Answer) -> None:
+    def heard(self, answer: Answer, asked_at: float) -> None:
+        """The machine may have been suspended since `asked_at`, with the answer unread."""
         if answer.hold == "open" or answer.status == "extended":
-            self._seen_open_at = time.time()
+            self._seen_open_at = max(self._seen_open_at, asked_at)
         if answer.status == "reported":
             self._stored = _highest(self._stored, answer.amounts)
         elif was_released(answer):

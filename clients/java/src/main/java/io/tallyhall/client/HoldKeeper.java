@@ -24,7 +24,7 @@ final class HoldKeeper {
   private static final long MIN_EXTENSION_GAP_MS = 250;
 
   /** A running report or an extension. */
-  private record Asked(Amounts totals, long atMs) {}
+  private record Asked(Amounts totals, long atMs, long atWallMs) {}
 
   final Decide reserve;
   final WorkTally tally;
@@ -296,7 +296,9 @@ final class HoldKeeper {
     if (awaited == null
         ? changed || nowMs >= extendAtMs
         : !totals.equals(awaited.totals) && nowMs - awaited.atMs > LOOK_MS / 2) {
-      ask(opener.keepOpen(changed ? totals : null), new Asked(totals, nowMs));
+      ask(
+          opener.keepOpen(changed ? totals : null),
+          new Asked(totals, nowMs, client.clock.wallMs()));
     }
     lookAt(
         Math.min(nowMs + LOOK_MS, extendAtMs > nowMs ? extendAtMs : nowMs + reserve.ttlMs() / 3));
@@ -325,7 +327,7 @@ final class HoldKeeper {
       heardAtMs = asked.atMs;
       reported = asked.totals;
       extendAtMs = decision.holdIsOpen() ? asked.atMs + reserve.ttlMs() / 3 : Long.MAX_VALUE;
-      biller.key.heard(log.answered(call, decision));
+      biller.key.heard(log.answered(call, decision), asked.atWallMs);
     }
   }
 

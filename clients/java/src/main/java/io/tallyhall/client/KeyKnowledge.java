@@ -23,9 +23,10 @@ final class KeyKnowledge {
     sent = totals;
   }
 
-  synchronized void heard(Decision decision) {
+  /** The machine may have been suspended since the call left, with the answer unread. */
+  synchronized void heard(Decision decision, long askedAtWallMs) {
     if (decision.holdIsOpen()) {
-      seenOpenAtMs = clock.wallMs();
+      seenOpenAtMs = Math.max(seenOpenAtMs, askedAtWallMs);
     }
     if (decision.answer() instanceof Answer.Reported reported) {
       stored = reported.amounts();

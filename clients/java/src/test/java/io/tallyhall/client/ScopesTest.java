@@ -39,6 +39,8 @@ class ScopesTest {
   private final Set<Decide> calls = new HashSet<>();
   private final Set<String> billed = new HashSet<>();
   private final List<String> owners = new ArrayList<>();
+  private final AtomicLong passedMs = new AtomicLong();
+  private @Nullable Decide suspending;
 
   @ParameterizedTest(name = "{0}")
   @CsvFileSource(files = "../conformance/scopes.csv")
@@ -70,6 +72,13 @@ class ScopesTest {
     String kind = word(call.op()).replace("report", call.isFinal() ? "final" : "running");
     String name = kind + " " + call.amounts().get("tokens");
     String said = answers.getOrDefault(call.finishOnly() ? "finish" : kind, "ok");
+    if (said.equals("suspends")) {
+      if (suspending == null && !calls.contains(call)) {
+        suspending = call;
+        passedMs.addAndGet(85_000_000);
+      }
+      said = call.equals(suspending) ? "ok" : "expired";
+    }
     arrivalsOf(name).release(calls.add(call) ? 1 : 0);
     if (said.equals("lapsed")) {
       return new Answer.Conflict("no", HoldState.EXPIRED);
@@ -125,7 +134,6 @@ class ScopesTest {
   }
 
   private final class Steps {
-    private final AtomicLong passedMs = new AtomicLong();
     private final ScopeClock clock =
         new ScopeClock(
             () -> ClientThread.nowMs() + passedMs.get(),
@@ -195,6 +203,7 @@ class ScopesTest {
             assertThat(arrivalsOf(words[1] + " " + words[2]).tryAcquire(30, SECONDS))
                 .as(String.join(" ", words))
                 .isTrue();
+        case "settled" -> awaitSettlement(requireNonNull(scope).hold.join());
         default -> throw new AssertionError(words[0]);
       }
     }
@@ -202,6 +211,13 @@ class ScopesTest {
     void finish() {
       crowd.forEach(Scope::end);
       client.close();
+    }
+
+    private static void awaitSettlement(Reservation hold) throws InterruptedException {
+      for (int tries = 0; hold.settlement() == null; tries++) {
+        assertThat(tries).as("tries until a settlement").isLessThan(3_000);
+        Thread.sleep(10);
+      }
     }
 
     private Scope open(Decide request, boolean streams) throws Exception {
