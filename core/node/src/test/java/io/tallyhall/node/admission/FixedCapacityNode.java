@@ -145,6 +145,7 @@ final class FixedCapacityNode {
     private final CallerFlow flow = admission.open();
     private final PacedLink requests = new PacedLink();
     private final PacedLink answers = new PacedLink();
+    private boolean hasGreeted;
     private int owed;
 
     Connection(Supplier<Router> caller) {
@@ -176,9 +177,10 @@ final class FixedCapacityNode {
       if (beginsFrame) {
         flow.frameRead(false);
       }
-      if (callersAreOutdated) {
+      if (callersAreOutdated && !hasGreeted) {
         flow.callerIsOutdated();
       }
+      hasGreeted = true;
       flow.requestRead(timeoutMs);
       owed++;
       if (!(request instanceof Request.Decide)) {
