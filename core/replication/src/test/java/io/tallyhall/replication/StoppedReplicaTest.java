@@ -229,6 +229,43 @@ class StoppedReplicaTest {
     cluster.assertFoundersComplete();
   }
 
+  /** They stop as they learn that the seal is committed, which is too late to tell the leader. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followersThatStopJustBeforeAMergeKeepTheirLogs(boolean leaderIsLost) {
+    long right = cluster.split(RANGE, OTHERS);
+    cluster.add(1, 2);
+    cluster.add(OTHERS, OTHERS + 1);
+    TestNode leader = cluster.serving(right).orElseThrow();
+    List<TestNode> followers = cluster.founders().stream().filter(n -> n.id != leader.id).toList();
+    for (TestNode follower : followers) {
+      follower.poison = key -> key == OTHERS + POISON;
+    }
+    leader.stalledLanes.add(Workers.Lane.EXPORT);
+    cluster.add(OTHERS + POISON, OTHERS + POISON + 1);
+    cluster.lead(RANGE, host -> host.merges().seal(RANGE, right));
+    cluster.lead(RANGE, host -> host.merges().absorb(RANGE, right));
+    cluster.run(100);
+    assertThat(leader.host().view(right)).isNull();
+
+    if (leaderIsLost) {
+      leader.kill();
+      for (boolean isMended : List.of(false, true)) {
+        followers.forEach(TestNode::killLeavingItsNote);
+        followers.forEach(it -> it.poison = key -> !isMended && key == OTHERS + POISON);
+        followers.forEach(TestNode::start);
+        cluster.run(3_000);
+      }
+    } else {
+      leader.stalledLanes.clear();
+    }
+    for (TestNode follower : followers) {
+      cluster.assertComplete(follower);
+      cluster.await("no range is stopped", () -> follower.host().stops().isEmpty());
+    }
+    cluster.add(OTHERS + 1, OTHERS + 5);
+  }
+
   /** The merge would drop their logs, and leave the leader with the only copy of a key. */
   @Test
   void aRangeIsNotAbsorbedWhileItsFollowersAreStopped() {

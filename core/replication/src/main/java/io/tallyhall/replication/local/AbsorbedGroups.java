@@ -9,6 +9,7 @@ import io.tallyhall.replication.Seal;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.MergeApplied;
 import io.tallyhall.replication.state.Absorption;
 import io.tallyhall.replication.state.AppliedState;
+import io.tallyhall.replication.ReplicaStop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -65,14 +66,29 @@ public final class AbsorbedGroups {
     host.records().markLost(absorbed);
   }
 
+  /**
+   * Before the merge applies, since the absorbed replica here puts its last records. Returns the
+   * stop that keeps it from doing so, if any. Dropping its log could then lose those keys.
+   */
+  @Nullable ReplicaStop applyToTheSeal(Absorption merge) {
+    LocalReplica right = replicas.get(merge.group());
+    if (right == null || right.state() == null) {
+      return null;
+    }
+    right.drive().learnCommitted(merge.sealed());
+    right.applyAll();
+    long sealIndex = merge.sealed().index();
+    return right.raft().appliedIndex() < sealIndex && sealIndex <= right.raft().committed()
+        ? right.stop()
+        : null;
+  }
+
   /** Just after {@code left} has applied the merge. The records come from the replica here. */
   void merged(LocalReplica left, long index, Absorption merge) {
     LocalReplica right = replicas.get(merge.group());
     AppliedState state = right == null ? null : right.state();
     long sealedIndex = 0;
     if (right != null && state != null) {
-      right.drive().learnCommitted(merge.sealed());
-      right.applyAll();
       sealedIndex = state.config().equals(merge.config()) ? right.raft().applied().index() : 0;
     }
     Bounds taken = merge.config().bounds();
