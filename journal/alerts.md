@@ -85,6 +85,24 @@ Those two cases still lost a threshold. Waiting for the absent range would have 
 So each holder notes its work in the step in which it adopts a raise (`UncountedRaises`). The note is a counter like any other, so splits, merges and censuses carry it with no code of their own.
 Home keeps the old limit and list in the watch, and judges the notes' sum by them before it looks at anything newer. Work only grows, so a stale note can never send a false alert, and the ids come out as an unsplit workspace's.
 
+## Changes that apply late
+
+After an outage, a credit's expiry or a waiting plan applies as of its own instant, but the look for alerts comes afterwards. That look kept an ended period's highest limit, so it lost a threshold that only an expiry or a cut had reached.
+It had also given the outage's later periods the old list, if a wallet's step came before the change.
+
+| Option | Verdict |
+|---|---|
+| Look as of each event's instant | A look at an earlier time would watch periods again that other limits have told as final. |
+| Leave periods unjudged while a change is due | Only a watch with its list keeps a period from being forgotten in a long outage. |
+| The late event itself corrects the watch | Chosen. It sets the limit while the wallet is still in that period, and a late PUT rewrites the lists of the periods after it. A sole holder notes its work before a late raise, as the others do. |
+
+`LateThresholdsTest` demands the same thresholds with no outage and with three, split and unsplit. One case is left by reading: a threshold that an expiry reaches is not sent if, in the same outage, an earlier period's hold then hands back enough credit.
+
+## A row with half a refund
+
+In seed 8 of `037248134`, a threshold of 150% came with a limit of 248, work of 363 and nothing refunded. The first guess was a cut of a soft limit, but the 48 were a refund.
+Home had granted it and the key's holder had yet to count it. So the threshold was right, at 315 of 200, and the row was torn. An alert's row now counts the room that home has given back. The audit did not change.
+
 ## The webhook's connections
 
 Both of the JDK's HTTP clients try only a name's first address. Apache's tries each in turn, so the webhook and the command line now use it.

@@ -43,7 +43,7 @@ The same load then left that node with 64 MB of log and 15 snapshot files at its
 
 | Find | Fix |
 |---|---|
-| A range could be merged away while both followers were stopped. They then dropped entries that they had not applied, so only the leader had those keys until the repair. | A merge waits while a voter says that it has stopped. |
+| A range could be merged away while both followers were stopped. They then dropped entries that they had not applied, so only the leader had those keys until the repair. | A merge waits while a voter says that it has stopped. One that stops too late to say so keeps its log, since the absorbing replica stops with it. |
 | A sweep that threw on one workspace never reached the holds, alerts or due changes of those after it. | Each workspace's part of a sweep is guarded alone, and is put off until the next term. |
 | An alert on which the sender threw kept its place in the line that a lane's ranges share. After 64 tries, no alert would have been sent. | The place is counted once the sender has taken the alert. |
 | Placement's questions about where to split and whether to merge read the ledger with no guard, so an exception would have ended each leader's node in turn. | They are chores of the leader. |

@@ -43,7 +43,7 @@ The price is that a split soft limit runs on claims for at least a second after 
 
 We first forgot what a limit had lent when it returned, and the twin showed the overage which that made. It also caught replicas that diverged, because a split gathered a packed period's copy.
 
-Of 1,500 seeds, 1,499 then agreed in every answer and bill. In seed 402 the bills agree, but 120 units are left under another of two grants that never expire. We have not traced that, and it goes away if the grants are read after each call.
+Of 1,500 seeds, 1,499 then agreed in every answer and bill. In seed 402 the bills agree, but 120 units are left under another of two grants that never expire. We have not traced that, and it goes away if the grants are read after each call. The [wallet](wallet.md) has since replaced that design, and seeds 0 to 402 agree on it.
 The twin lets each move end before the next call. A call that races a move or an expiry can come out as if it had been just before it.
 
 ## What the simulation found

@@ -15,19 +15,16 @@ The bugs that are certain are in the [known issues](../docs/known-issues.md). Wh
 - A split or merge under 0.6.0 may lose the mark of a `vouch` from during the upgrade.
 - A pair that goes back to 0.5.0 and grows there has no guard against its old disks. ([story](single-or-replicated.md))
 - After a reboot, `init --existing` may accept an old folder whose seeds name only one peer.
-- If both followers of a range stop on a bug within 250 ms before its merge, and the leader's disk is lost before they are repaired, keys can be lost. That is from reading. ([story](checks-of-0.8-faults.md))
 
 ### Bills
 
+- By reading, a `threshold` that an expiry of credit reaches in an outage is not sent if a hold of an earlier period then hands back enough credit. ([story](alerts.md#changes-that-apply-late))
 - Three conversions of amounts near 2^53 from 0.6.0 showed odd figures, which nobody traced.
 - By reading, `Retry-After` takes a hold's expiry to free even the room of its reported work, so it can be early. It is always 5 for a subject's hold.
 - In seed 105826 of `21438b6c`, the nodes' zone tables differed by seconds. After 60 idle hours, a limit with alerts opened an empty past period that began 1 s after the end of the one before. That one seems to have been dropped by then.
-- In seed 5210811 of `AgainstReferenceTest`, a replaced period with overage turned final sooner than in the reference, where a later raise would still repay it. ([story](reference.md#measured))
-- In seed 402 of `CallBackTest`, a split and an unsplit workspace left 120 units under different grants. ([story](exact-credit.md))
 - In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))
 - A benchmark beside 630 million keys counted answers that it did not expect, and did not say which. ([story](records-at-size.md))
 - In three upgrades from 0.6.0 under load, the credit of 15 workspaces was off by up to 473 units. That fits the bugs of 0.6.0, but none was traced.
-- In a split workspace, a `record` that is resent after a vouch for an old disk may count its lost copy's credit or overage twice. That is from reading.
 - Behind Traefik and Envoy, a user who hangs up while the proxy connects to the application stays billed. That is from reading. ([story](checks-of-0.8-edges.md))
 
 ### Restores

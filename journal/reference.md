@@ -77,6 +77,7 @@ In seed 210620, a replaced soft limit's hold gets its pledge only when the walle
 
 With the ledger's last fix of bills, 20c9fcc5, on top of e324e65f, 1 of 61,000 new histories differs. They were 20,000 each from the seeds 5000000 and 5100000, and 21,000 from 5200000.
 In seed 5210811, a replaced period with overage turns final while the reference still waits for a hold of an earlier period. It seems that the wallet never took that period in, and the hold could repay nothing. The amounts agree, but a later raise would repay that overage only in the reference.
+The ledger is the one that follows the manual, by which a period is final once it is over and its last hold has ended. The reference waits longer than it must, and has been left so.
 
 ## What it leaves out
 

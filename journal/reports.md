@@ -32,6 +32,7 @@ An addition shares the first half of its key's hash, so no split parts them. Its
 It is logged as a record is, and so gets claims, overage and pursuit unchanged.
 
 The price is that an ended hold's answer can change. A look-up of one, and any commit but a plain replay, now takes a place in the log, and so needs a quorum.
+A deposed leader can replay a plain commit without a report that a later leader has billed. That is the commit's first answer, which a slow network could deliver as late, so it is no wrong one. A place in the log would cost every resent commit a second trip, just when the leader is slow.
 `committed` gives running sums, so `billed` is `amounts` plus `shortfall` and did not have to travel.
 
 ## Growing a hold

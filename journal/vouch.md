@@ -73,6 +73,17 @@ are now compared too.
 commit, and a disk that lacks it counts as damaged ([the bug](bugs/vouch-for-old-disk.md)). They [store it](bugs/old-disk-with-no-witness.md) too. A learner's commit index is a bar for the vote too
 ([the bug](bugs/vouch-ignores-learners-log.md)).
 
+## A loss in a split workspace
+
+By reading, a resent `record` could spend credit twice. `RewoundHolderTest` shows worse, since a slice on an old disk numbers its claims from where that disk ends.
+If home still has the lost claim's verdict, a new claim gets it: a charge of 5,000 was allowed on a limit of 1,100. If home has dropped it, the slice's claims are never answered.
+
+| Option | Verdict |
+|---|---|
+| Skip numbers at the loss mark | Claims that are pending in the old image cannot be judged again, since after a harmless vouch callers may have their verdicts. The totals of transfers and the rounds have gone back too. |
+| Give the holder a new name | The same, and budget that it had returned would exist twice. |
+| Work out the pool and the wallet anew from the holders' counters | That is the whole fix, and a restore does it. Doing it in a running cluster has not been built. |
+
 ## What no node can tell
 
 - An old copy beside a lost node of three, if the survivor was out of touch from before the first commit that the copy lacks ([the argument](bugs/old-disk-with-no-witness.md)).
