@@ -208,3 +208,13 @@ The seed had room for two claims. A real node has room for 1,000, so it needs mo
 A sweep now claims the oldest ends, whatever later ones are claimed already. Claims also no longer count towards the bound that pauses sweeps, since they may wait for a hold that only a sweep can find.
 A deadline for the later ends would have freed the room too, but a backlog would then have moved at the pace of that timer.
 `ManyLateEndsTest` fails without the change, and the seed passes with it on its own build.
+
+The random histories of `CircularWaitsTest` had never run in cluster format 8, or with little room for ends. With both, 6 of 601 fail without the change, and none of 4,000 with it.
+
+## Stopped followers would not help a leader to reach them
+
+In seed 960000289 of `037248134`, a range had stopped everywhere, and one node came back without knowing that the bad entry was committed. It had not stopped, so it won the election.
+Its followers had been left behind and refused its first entry, so it committed nothing. It sent them snapshots from before their stop again and again, and never became ready.
+A mended release would have fared no better, so this could also keep a range down after its repair. A power cut within 150 ms of the stop is enough.
+
+A stopped replica is now left behind only by a leader that has itself committed past the stop. `LeftBehindReplicasTest` fails without the change, with and without the mended release.

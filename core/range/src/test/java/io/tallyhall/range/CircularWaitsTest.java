@@ -46,7 +46,7 @@ class CircularWaitsTest {
 
   private final List<String> story = new ArrayList<>();
   private final List<Decide> holds = new ArrayList<>();
-  private final Rig rig = new Rig(6);
+  private Rig rig = new Rig(6);
 
   private static Plan plan(String name, LimitSpec spec, long size, long ofEachSubject) {
     return Plan.of(
@@ -59,7 +59,7 @@ class CircularWaitsTest {
   /** Seeds 7 and 17 and the named ones have each stalled for want of another rule. */
   static IntStream seeds() {
     return IntStream.concat(
-            IntStream.range(0, Integer.getInteger("seeds", 30)), IntStream.of(539, 638))
+            IntStream.range(0, Integer.getInteger("seeds", 30)), IntStream.of(38, 539, 638))
         .distinct();
   }
 
@@ -67,20 +67,46 @@ class CircularWaitsTest {
   @MethodSource("seeds")
   void everyWaitEnds(int seed) {
     var random = new SplittableRandom(seed);
-    PLANS.forEach(each -> rig.ask(PlanChange.put(each, false, 0)));
-    PlansTest.put(rig, EDIT.onPlan(randomPlan(random)));
-    if (seed % 5 != 0) {
-      rig.split(3);
-      rig.settle();
-    }
+    start(random, seed % 5 != 0);
     int upgradeStep = seed % 3 == 0 ? 0 : STEPS - 1 - random.nextInt(12);
     for (int step = 0; step < STEPS; step++) {
       rig.clusterFormat = step < upgradeStep ? 6 : 7;
-      story.add("%n%d, format %d: ".formatted(rig.millis() - Rig.START_MS, rig.clusterFormat));
-      story.add(random.nextInt(5) == 0 ? fault(random) : call(random, "call" + step));
-      rig.passWithoutRest(1 + random.nextInt(1 << random.nextInt(8)));
+      takeStep(random, step);
     }
+    assertThatAllIsWorkedOff(seed);
+  }
 
+  /** What waits for home must not use up the room of what it waits for. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void alsoWhereFewHoldsMayEndAtOnce(int seed) {
+    var random = new SplittableRandom(seed);
+    rig = new Rig(8, 1 << random.nextInt(3));
+    start(random, true);
+    for (int step = 0; step < 2 * STEPS; step++) {
+      takeStep(random, step);
+      // Long enough for a claim to be given up, if home is away.
+      rig.passWithoutRest(random.nextInt(12) == 0 ? 700 : 0);
+    }
+    assertThatAllIsWorkedOff(seed);
+  }
+
+  private void start(SplittableRandom random, boolean split) {
+    PLANS.forEach(each -> rig.ask(PlanChange.put(each, false, 0)));
+    PlansTest.put(rig, EDIT.onPlan(randomPlan(random)));
+    if (split) {
+      rig.split(3);
+      rig.settle();
+    }
+  }
+
+  private void takeStep(SplittableRandom random, int step) {
+    story.add("%n%d, format %d: ".formatted(rig.millis() - Rig.START_MS, rig.clusterFormat));
+    story.add(random.nextInt(5) == 0 ? fault(random) : call(random, "call" + step));
+    rig.passWithoutRest(1 + random.nextInt(1 << random.nextInt(8)));
+  }
+
+  private void assertThatAllIsWorkedOff(int seed) {
     rig.ranges.forEach(range -> range.frozen = false);
     rig.skipTo(rig.millis() + 3_000);
     for (int waited = 0; waited < 200 && isAnythingDue(); waited++) {

@@ -76,10 +76,8 @@ final class StoppedReplicas {
           && raft.membership().voters().stream().anyMatch(replica::isStoppedOn)
           && !hasAnAbleVoter(replica);
     }
-    RecoveryWait wait = raft.recoveryWait();
-    return wait != null
-        && wait.reason() == RecoveryWait.Reason.UNHEARD_VOTERS
-        && replica.isStoppedOn(raft.leader());
+    RecoveryWait wait = replica.isStoppedOn(raft.leader()) ? raft.recoveryWait() : null;
+    return wait != null && wait.reason() == RecoveryWait.Reason.UNHEARD_VOTERS;
   }
 
   private void tellOfStop(long group, long node) {
