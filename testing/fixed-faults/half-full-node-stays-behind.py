@@ -5,8 +5,9 @@ Uses PORT to PORT + 29.
 """
 
 import http.client
+import time
 
-from fleet import Fleet
+from fleet import JAVA, Fleet
 from harness import PORT, at_once, batch, charge, put, require, split, verdict
 
 INDEX_MB = 2
@@ -30,6 +31,10 @@ def charge_thousands(prefix, thousands):
 
 fleet = Fleet("--lanes=1")
 fleet.found(range(3))
+# Files that it has are not sent again. With another heap, it cuts its files at other keys.
+fleet.stop(2)
+fleet.start(2, java=f"{JAVA} -Xmx400m")
+fleet.wait_ready(2)
 put("acme", 10**9)
 split("acme", 1, pin=True)
 rounds = 0
@@ -37,7 +42,11 @@ while index_bytes(2) < INDEX_MB * 2**20 * 0.55:
     rounds += 1
     charge_thousands(rounds, 50)
 fleet.stop(2)
-charge_thousands("missed", 20)
+# A peer that replays what the node has missed would send only that. Long keys fill the log sooner.
+stopped_at = time.time()
+while min((fleet.data(i) / "checkpoint").stat().st_mtime for i in (0, 1)) < stopped_at:
+    rounds += 1
+    charge_thousands(f"missed-{rounds:0200}", 5)
 for i in (0, 1):
     fleet.stop(i)
     fleet.start(i)

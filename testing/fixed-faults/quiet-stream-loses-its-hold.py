@@ -1,7 +1,8 @@
-"""A stream that waits for its model keeps its hold, and one that nobody reads gives it up.
+"""A stream that waits for its model keeps its hold, and one that nothing can read gives it up.
 
 Each is a generator with a scope that holds a whole limit of 100, and is silent for 80 s. One has
 counted nothing, one has counted its prompt, and the reader of the third has gone.
+That one is left in a cycle of references, as a framework may leave it.
 """
 
 import time
@@ -21,7 +22,10 @@ def reply(client):
         input()
         hold.use("t", 90 - prompt)
 with tallyhall.Client(os.environ["URL"]) as client:
-    next(stream := reply(client), None)
+    cycle = [reply(client)]
+    cycle.append(cycle)
+    next(cycle[0], None)
+    del cycle
     if workspace == "dropped":
         input()
 """

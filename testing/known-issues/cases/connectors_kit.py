@@ -76,6 +76,8 @@ class Api:
             answer = json.loads(raw)
             if code == 428:
                 headers["Tallyhall-Ticket"] = answer["ticket"]
+            elif answer.get("message", "").endswith("take a new ticket"):
+                del headers["Tallyhall-Ticket"]
             elif 0 < code < 500:
                 break
             time.sleep(0.05)
