@@ -75,14 +75,18 @@ commit, and a disk that lacks it counts as damaged ([the bug](bugs/vouch-for-old
 
 ## A loss in a split workspace
 
-By reading, a resent `record` could spend credit twice. `RewoundHolderTest` shows worse, since a slice on an old disk numbers its claims from where that disk ends.
-If home still has the lost claim's verdict, a new claim gets it: a charge of 5,000 was allowed on a limit of 1,100. If home has dropped it, the slice's claims are never answered.
+By reading, a resent `record` could spend credit twice. `RewoundHolderTest` showed worse, since a slice on an old disk numbered its claims from where that disk ended.
+If home still had the lost claim's verdict, a new claim got it: a charge of 5,000 was allowed on a limit of 1,100. If home had dropped it, the slice's claims were never answered.
 
 | Option | Verdict |
 |---|---|
-| Skip numbers at the loss mark | Claims that are pending in the old image cannot be judged again, since after a harmless vouch callers may have their verdicts. The totals of transfers and the rounds have gone back too. |
-| Give the holder a new name | The same, and budget that it had returned would exist twice. |
+| Give the holder a new name | Its pending claims would be judged again, though after a harmless vouch callers may have their verdicts. |
+| Refuse all of a split workspace's calls after a mark | Most vouches lose nothing, and no range can tell which. |
+| **Skip numbers once the pending claims are copied** | Chosen. The mark's time gives the next number, so it needs no state, and a second vouch for the same disk skips further. Without a mark, no byte changes. |
 | Work out the pool and the wallet anew from the holders' counters | That is the whole fix, and a restore does it. Doing it in a running cluster has not been built. |
+
+The rest is a known issue. Home has paid for a slice's lost work, and a home that goes back has its pool again: it allowed 60 more units on a limit of 1,100 that had 2,100 of work.
+By reading, claims that are pending in the old image still wait for good if home has dropped their verdicts. One that was never committed there can still get another's.
 
 ## What no node can tell
 

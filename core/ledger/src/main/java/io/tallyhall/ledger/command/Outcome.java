@@ -56,7 +56,11 @@ public sealed interface Outcome
     /** The hold's end must follow an earlier end, or an event that was due before it. */
     END_IS_NOT_NEXT,
     /** Its subject's or member's room depends on pending claims, or on holds that are overdue. */
-    PARTYS_ROOM_IS_UNKNOWN
+    PARTYS_ROOM_IS_UNKNOWN,
+    /**
+     * The range has gone on after a vouch, and its claims from before that must be copied first.
+     */
+    CLAIMS_MAY_BE_LOST
   }
 
   /** Home has judged a claim of its own, and applied the verdict. */

@@ -112,6 +112,9 @@ record ClaimCommands(
       pending = pending.limitedBy(ofParty, account.limitSet());
     }
     if (!account.isHome()) {
+      if (ledger.usesFormat8() && !claims.skipLostNumbers(account, ledger.lossMark())) {
+        return Outcome.Wait.CLAIMS_MAY_BE_LOST;
+      }
       claims.add(account, pending);
       return pending;
     }

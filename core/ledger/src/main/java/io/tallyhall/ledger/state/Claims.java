@@ -95,6 +95,22 @@ public final class Claims implements LedgerPart<Claims> {
     return verdicts.getOrDefault(account.slot(), new TreeMap<>()).keySet();
   }
 
+  /**
+   * Before a claim is added. Home may have judged claims that this range has lost, and would answer
+   * another one of the same number with that verdict. False while earlier claims are pending.
+   */
+  public boolean skipLostNumbers(Account account, LossMark loss) {
+    NumberedQueue<PendingClaim> queue = pending(account);
+    if (!loss.awaitsStamp() && queue.next() >= loss.firstUnusedClaim()) {
+      return true;
+    } else if (loss.awaitsStamp() || queue.size() > 0) {
+      return false;
+    }
+    queue.dropBefore(loss.firstUnusedClaim());
+    pending.put(account.slot(), queue);
+    return true;
+  }
+
   public void add(Account account, PendingClaim claim) {
     pending.computeIfAbsent(account.slot(), _ -> new NumberedQueue<>()).add(claim);
     index(claim);

@@ -12,6 +12,9 @@ public final class LossMark {
   /** A caller whose clock is this far ahead still falls within the span. */
   private static final long CLOCK_SLACK_MS = 60_000;
 
+  /** Far more than a holder can make. */
+  private static final long CLAIMS_IN_A_MS = 1 << 16;
+
   private long untilMs;
 
   /** The news comes in an entry without a time, so the span is open until the next stamp. */
@@ -36,6 +39,11 @@ public final class LossMark {
   /** Whether an unknown key that was first sent then (0 if unknown) may have been decided. */
   public boolean covers(long firstSentAtMs) {
     return firstSentAtMs != 0 && (awaitsStamp || firstSentAtMs < untilMs);
+  }
+
+  /** Each claim that may have been lost had a lower number. Not known while it awaits its stamp. */
+  long firstUnusedClaim() {
+    return untilMs * CLAIMS_IN_A_MS;
   }
 
   void stamp(long timeMs) {
