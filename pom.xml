@@ -46,6 +46,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <envoy-api.version>1.0.49</envoy-api.version>
+    <!-- With a node's smaller units of compilation, a short run takes half the CPU time. -->
+    <test.compiler>-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9 -XX:PerMethodTrapLimit=1 -XX:-UseTypeSpeculation</test.compiler>
+    <test.collector/>
   </properties>
 
   <dependencyManagement>
@@ -302,7 +305,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.5</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.compiler} ${test.collector}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

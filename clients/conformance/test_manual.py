@@ -18,9 +18,9 @@ BLOCKS: list[tuple[str, str]] = re.findall(
     re.DOTALL,
 )
 RUNNERS = {
-    "python": ("manual.py", [sys.executable]),
-    "ts": ("manual.js", ["node"]),
-    "java": ("Manual.java", ["java", "-cp", "target/dependency/*"]),
+    "python": (".py", [sys.executable]),
+    "ts": (".js", ["node"]),
+    "java": (".java", ["java", "-cp", "target/dependency/*"]),
 }
 
 
@@ -36,7 +36,8 @@ def start(language: str, text: str, cluster: Cluster, workspace: str) -> subproc
         f'ClientSettings.of(java.util.List.of("{node["binary"]}")).withToken("{token}")'
         f'.withAuthority(java.nio.file.Path.of("{ca}"))'
     )
-    name, command = RUNNERS[language]
+    suffix, command = RUNNERS[language]
+    name = f"manual{workspace}{suffix}"
     Path(INSTALLED, name).write_text(
         text.replace('"http://127.0.0.1:7400"', f'"{node["http"]}", {access}')
         .replace('TallyhallClient.connect("127.0.0.1:7403")', f"new TallyhallClient({settings})")
