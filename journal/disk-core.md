@@ -62,5 +62,5 @@ In two of the newer build's runs the old generation's collector showed a wait of
 
 ## With all the changes
 
-[In turn with 0.5.0](../docs/performance.md#a-split-on-one-machine), with clean audits, the worst second was under 25 ms in two runs of three. The median rose by about a third and the CPU by 9%.
+[In turn with 0.5.0](figures-of-0.6.md#a-split-on-one-machine), with clean audits, the worst second was under 25 ms in two runs of three. The median rose by about a third and the CPU by 9%.
 The host held the new build up by 124, 21 and 53 core-seconds, and the old one by 31, 3 and 5. Which change bought what was not timed.

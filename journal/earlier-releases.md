@@ -239,7 +239,7 @@ Upgrade from 0.2.0 one node at a time. You can [go back](../docs/operations.md#r
 
 ### Changes
 
-- A hot workspace waits far less on small servers, and a decision takes less CPU; see [Performance](../docs/performance.md).
+- A hot workspace waits far less on small servers, and a decision takes less CPU; see [Performance](figures-of-0.6.md).
 - A hot range is led from its quickest replica, a split spreads with a third fewer copies, and a leader on a slow link completes its handover.
   Calls that reach a new leader just before it serves wait for it, and are not refused.
 - Nodes exchange fewer packets, and commit in fewer turns. `turn-micros` defaults to 200 to 2,000, by cores, peers and load.

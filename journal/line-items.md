@@ -61,7 +61,7 @@ At `d9b288e3`, three runs at `--scale 0.3` on 12 quiet cores of that machine eac
 One reader read them again at 725,000, 738,000 and 657,000 rows a second, and the greatest lags were 1.3, 1.3 and 2.0 s.
 
 At full size the reader fell 23 s behind. Its pages were read in the lane of copies, which rests for up to 27 times its work on a busy node.
-They now have a lane that never rests, and gives way only by its niceness. On four nodes, the greatest lag fell from 19.7 s to 1.9. [Performance](../docs/performance.md#what-features-cost) has the final figures.
+They now have a lane that never rests, and gives way only by its niceness. On four nodes, the greatest lag fell from 19.7 s to 1.9. [The page of 0.6.0](figures-of-0.6.md#what-features-cost) has the final figures.
 
 ## Limits that remain
 

@@ -29,7 +29,7 @@ a signal's exception could then leave the batcher half changed, and gevent's soc
 
 ## On a machine of its own: a miss
 
-The aim was 600 µs. On an idle 32-core VM, [the figures](../docs/performance.md#the-clients) of a 5 s run miss it in Node.js, and once in three in blocking Python. I had expected an idle machine to give less than the trials above.
+The aim was 600 µs. On an idle 32-core VM, [the figures](figures-of-0.6.md#the-clients) of a 5 s run miss it in Node.js, and once in three in blocking Python. I had expected an idle machine to give less than the trials above.
 
 Node.js makes only about 2,200 calls in such a run, and is still compiling. These ran on two crowded cores, against one node:
 

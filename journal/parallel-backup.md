@@ -26,7 +26,7 @@ because each page of 128 KB passed from thread to thread, on both sides, with no
 Three guesses were wrong. Six streams a node were no faster than three: 8.1, 7.5 and 7.7 s against 7.7, 7.9 and 7.9 for 1,224 MB,
 and no better with the rate limit lifted. A folder in memory saved only 0.5 s, so the syncs are not the limit. Another collector or a
 smaller young generation saved about as little. Between start and end a run reads about 290 MB/s. What remains at this size is about 1.5 s to start the JVM and find the
-nodes, and 1.2 s in which the home range is read alone. [The manual](../docs/performance.md#stored-keys) has larger runs.
+nodes, and 1.2 s in which the home range is read alone. [The page of 0.6.0](figures-of-0.6.md#stored-keys) has larger runs.
 
 ## Which order is needed
 

@@ -54,7 +54,7 @@ The cure is to keep a light load in one lane, and to spread it when that fills. 
 
 ## The final runs
 
-[Performance](../docs/performance.md) has the figures of `85d1b5ea`. Each large run's untimed set-up overlapped the last one's wait for abandoned holds.
+[The page of 0.6.0](figures-of-0.6.md) has the figures of `85d1b5ea`. Each large run's untimed set-up overlapped the last one's wait for abandoned holds.
 
 **The regression is smaller, and not gone.** The host took 296, 177 and 7 core-seconds from 0.5.0's runs, and 119, 248 and 4 from the new build's. In the quiet pair, the new build took 5% more CPU, and its median was 12% higher.
 Its 119 µs are also no less than the 114 of a shorter run before the change, on another VM. So only the switches within one cluster show the gain of the rounds.

@@ -15,7 +15,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A hot workspace among nodes that are nearly full. With {@code -Dnodes=200 -Dseeds=100} it gives
- * the figures in docs/performance.md.
+ * the figures in journal/sizes-of-0.6.md.
  */
 class FullFleetTest {
   private static final int NODES = Integer.getInteger("nodes", 24);

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Whole nodes with default settings all start at once. Under an audited load, workspaces are split
  * and a twentieth of the nodes lose power. With {@code -Dnodes=3000} it gives the figures in
- * docs/performance.md.
+ * journal/figures-of-0.6.md.
  */
 class LargeClusterTest {
   private static final int NODES = Integer.getInteger("nodes", 80);
