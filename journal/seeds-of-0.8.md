@@ -209,6 +209,8 @@ A sweep now claims the oldest ends, whatever later ones are claimed already. Cla
 A deadline for the later ends would have freed the room too, but a backlog would then have moved at the pace of that timer.
 `ManyLateEndsTest` fails without the change, and the seed passes with it on its own build.
 
+Seed 960000637 of the same build met that second half. One put-off claim had paused the sweeps, and only a sweep takes up the waiting commit that it stood behind. The seed passes once sweeps go on in that state.
+
 The random histories of `CircularWaitsTest` had never run in cluster format 8, or with little room for ends. With both, 6 of 601 fail without the change, and none of 4,000 with it.
 
 ## Stopped followers would not help a leader to reach them
