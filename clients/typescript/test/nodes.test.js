@@ -163,3 +163,46 @@ test("a password is sent and never shown", async () => {
   assert.equal(authorization, "Basic YTpzQGNyZXQ=");
   assert.throws(() => new Client("ftp://a:s%40cret@b.invalid"), /"\.\.\.@b.invalid"/);
 });
+
+for (const [timeoutMs, tripMs, first, second, leaves] of [
+  [100, 90, "ww", "w", false],
+  [100, 70, "ww", "w", true],
+  [100, 90, "w", "w", true],
+  [100, 90, "ww", "v", true],
+  [1_000, 900, "ww", "w", true],
+]) {
+  const when = leaves ? "at once" : "a round trip later";
+  test(`at ${tripMs} ms of ${timeoutMs}, ${second} follows ${first} ${when}`, async (t) => {
+    let [now, sent, respond] = [0, 0, undefined];
+    t.mock.method(performance, "now", () => now);
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    const exchange = () =>
+      new Promise((resolve) => {
+        sent++;
+        respond = resolve;
+      });
+    const http = { exchange, headers: {}, logins: new Map() };
+    const batcher = new Batcher(new Nodes(URLS.slice(0, 1)), http, timeoutMs);
+    const check = async (workspaces) => {
+      for (const workspace of workspaces) {
+        const call = { op: "check", method: "POST", body: { workspace } };
+        const times = { sendBy: now + 1_000, deadline: now + 1_000, timeouts: 0 };
+        batcher.add({ call, content: "{}", ...times, end: () => {} });
+      }
+      await new Promise(setImmediate);
+    };
+
+    for (let trip = 0; trip < 100; trip++) {
+      await check("w");
+      now += tripMs;
+      respond();
+      await new Promise(setImmediate);
+    }
+    await check(first);
+    await check(second);
+    assert.equal(sent, leaves ? 102 : 101);
+    now += tripMs;
+    t.mock.timers.tick(tripMs);
+    assert.equal(sent, 102);
+  });
+}

@@ -326,7 +326,7 @@ class Calls(ABC, Generic[Result]):
         return self._run(Call("override_limits", "POST", path, body, None, _key_or_new(key)))
 
     def grants(self, workspace: str, name: str) -> Result:
-        """The limit's `grants` that have something left, and any credit that has `expired` unspent."""
+        """The limit's `grants` that have something left, and credit that `expired` unspent."""
         return self._run(Call("grants", "GET", (workspace, "limits", name, "grants")))
 
     def take_back(self, workspace: str, name: str, key: str) -> Result:
