@@ -5,12 +5,15 @@ import shutil
 import signal
 import sys
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 
 from . import history
 from .backups import rules as backup_rules
 from .backups import session as backup_session
 from .check import check
+from .clients import rules as client_rules
+from .clients import session as client_session
 from .features import rules as feature_rules
 from .features import session as feature_session
 from .record.faults import FAULTS
@@ -49,9 +52,10 @@ def _parser() -> argparse.ArgumentParser:
         "--restores",
         type=int,
         default=0,
-        help="check backups taken under the faults, by this many restores; 7 cover each kind",
+        help="check backups taken under the faults, by this many restores; 8 cover each kind",
     )
     add("--features", action="store_true", help="check plans, credits, alerts and the like instead")
+    add("--clients", type=Path, help="check the clients instead, as run-all installs them here")
     return parser
 
 
@@ -60,6 +64,8 @@ def _judge(file: Path) -> bool:
     ops = {attempt.op for attempt in recorded.attempts}
     if "admin/webhook" in ops:
         report = feature_rules.check(recorded)
+    elif "scope" in ops:
+        report = client_rules.check(recorded)
     else:
         report = backup_rules.check(recorded) if "backup" in ops else check(recorded)
     print(report)
@@ -73,6 +79,8 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix="history-check-"))
     print(f"Seed {options.seed} on {options.nodes} nodes, in {folder}", flush=True)
+    deck: Iterable[str] = feature_session.DECK if options.features else FAULTS
+    deck = client_session.DECK if options.clients else deck
     settings = Settings(
         launcher=options.launcher,
         folder=folder,
@@ -81,13 +89,15 @@ def main() -> int:
         seed=options.seed,
         seconds=options.seconds,
         processes=options.processes,
-        faults=options.faults or list(feature_session.DECK if options.features else FAULTS),
+        faults=options.faults or list(deck),
         lulls=options.lulls,
         upgrade_from=options.upgrade_from,
         old_clients=options.old_clients,
     )
     if options.restores:
         passed = _judge(backup_session.record(settings, options.restores))
+    elif options.clients:
+        passed = _judge(client_session.record(settings, options.clients))
     else:
         passed = _judge(feature_session.record(settings) if options.features else record(settings))
     if passed and not options.keep:

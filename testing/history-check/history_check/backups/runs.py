@@ -1,5 +1,6 @@
 """Runs `tallyhall backup` into one folder again and again, and harms some of the runs."""
 
+import contextlib
 import json
 import random
 import shutil
@@ -11,6 +12,7 @@ from pathlib import Path
 
 from ..history import Attempt, Json
 from ..record.caller import PATIENCE_SECONDS, Caller, Journal
+from ..record.follower import BACKUP_AGE, Follower
 
 _MANIFEST = "backup"
 
@@ -66,6 +68,18 @@ class Runs:
     def interrupted(self) -> None:
         self._run("interrupted", self._shuffled(), quiet=False)
 
+    def continuous(self, port: int) -> None:
+        """`--every` is killed at any moment, and is held to the age that it last claimed."""
+        log, began = self._folder.with_suffix(".log"), time.time()
+        words = ("backup", str(self._folder), "--every=1", "--prove-every=3")
+        backup = Follower(self._launcher, self._shuffled(), port, log, *words)
+        with contextlib.closing(backup):
+            backup.catch_up(BACKUP_AGE)
+            time.sleep(self._dice.uniform(3, 8))
+            self._began = backup.reached(BACKUP_AGE)
+        answer = {"status": "ok", "age": time.time() - (self._began or began)}
+        self._note("continuous", True, began, answer)
+
     def damaged_manifest(self, quiet: bool = False) -> None:
         self._damage([self._folder / _MANIFEST])
         self.plain("damaged_manifest", quiet)
@@ -114,6 +128,9 @@ class Runs:
             answer["open_to_others"] = [p.name for p in paths if p.stat().st_mode & shared]
             if kind != "salvage":  # That may lack the latest decisions, but not the last backup's.
                 self._began = began
+        self._note(kind, quiet, began, answer)
+
+    def _note(self, kind: str, quiet: bool, began: float, answer: Json) -> None:
         request = {"kind": kind, "quiet": quiet}
         self._journal.write(Attempt("backup", request, began, time.time(), answer))
         print(f"         backup, {kind}: {answer['status']}", flush=True)

@@ -12,7 +12,7 @@ from pathlib import Path
 from .. import history
 from ..history import Fault
 from ..record.caller import PATIENCE_SECONDS, Caller, Journal
-from ..record.cluster import Cluster, stop
+from ..record.cluster import Cluster, free_ports, stop
 from ..record.faults import FAULTS, Faults
 from ..record.session import Settings
 from .jobs import jobs_of
@@ -46,6 +46,7 @@ def record(settings: Settings, restores: int) -> Path:
 def _plan(copies: list[Copy], seed: int) -> list[tuple[Copy, str | None, bool]]:
     """Which copy, with which work, and whether twice; the most telling come first."""
     wanted = (
+        ("continuous", None, False),
         ("interrupted", "jsonl", False),
         ("clock_days_ahead", None, False),
         ("salvage", "jsonl", False),
@@ -134,5 +135,7 @@ class _Source:
         self.runs.damaged_manifest(quiet=True)
         self.runs.afresh(quiet=True)
         self.runs.damaged_keys(quiet=True)
+        port = self._settings.port
+        self.runs.continuous(port + 3 * self._settings.nodes + 1 if port else free_ports(1))
         self.runs.clock_days_ahead()
         self._cluster.await_health(self._caller)

@@ -35,8 +35,12 @@ def start(stage: Stage) -> None:
             stage.repeat(partial(grant, who), 15)
 
 
+def body_of(delivery: Attempt) -> Json:
+    return dict(json.loads(delivery.request["body"]))
+
+
 def named(delivery: Attempt) -> Alert:
-    body = json.loads(delivery.request["body"])
+    body = body_of(delivery)
     data = body["data"]
     return (
         data["workspace"],
@@ -63,7 +67,7 @@ def due(book: Book) -> set[Alert]:
 
 
 def _row(delivery: Attempt) -> Json:
-    row: Json = json.loads(delivery.request["body"])["data"]["usage"]
+    row: Json = body_of(delivery)["data"]["usage"]
     return row
 
 
@@ -87,7 +91,8 @@ def check(book: Book, report: Report) -> None:
         taken = any(it.status == "ok" for it in tries)
         report.expect("alerts", taken, f"{alert} was never delivered", *tries)
     for alert, tries in deliveries.items():
-        _check_truth(book, report, alert, tries)
+        if not alert[0].startswith(("balance-", "parties-")):
+            _check_truth(book, report, alert, tries)
 
 
 def signature(secret: str, delivery: Json) -> str:

@@ -16,6 +16,7 @@ PROMISES = {
     "feed": "each bill and refund has one true row",
     "complete": "no row comes after complete_through passed it",
     "rows_add_up": "a final period is the sum of its rows",
+    "database": "PostgreSQL has each row once, as it came",
     "by_hour": "usage by the hour counts each bill once",
 }
 _QUERIES: list[Json] = [{}, {"part": "1/2"}, {"part": "2/2"}]
@@ -68,12 +69,18 @@ def check(book: Book, report: Report) -> None:
     whole = [row for page in feeds.get((None, False), ()) for row in page.answer["rows"]]
     if whole:
         _check_sums(book, report, whole)
+    for table in book.attempts("table"):
+        _check_table(report, table.answer["rows"], whole)
     _check_hours(book, report)
 
 
 def _row(kind: str, key: str, amount: int, stamp: float, of: Json) -> _Row:
     party = of.get("subject"), of.get("member")
     return (of["workspace"], key, kind, amount, stamp, *party, str(of.get("labels", {})))
+
+
+def _shown(it: Json) -> _Row:
+    return _row(it["type"], it["key"], it["amounts"][METER], seconds(it["decided_at"]), it)
 
 
 def _made(book: Book) -> dict[_Row, float]:
@@ -95,8 +102,7 @@ def _check_rows(report: Report, pages: list[Attempt], due: dict[_Row, float]) ->
     for page in pages:
         part = page.request.get("part")
         for it in page.answer["rows"]:
-            stamp = seconds(it["decided_at"])
-            row = _row(it["type"], it["key"], it["amounts"][METER], stamp, it)
+            stamp, row = seconds(it["decided_at"]), _shown(it)
             report.count("feed")
             report.expect("feed", it["id"] not in ids and row not in given, f"{it} came twice")
             known = row in due or it["workspace"].startswith("keyless-")
@@ -109,6 +115,16 @@ def _check_rows(report: Report, pages: list[Attempt], due: dict[_Row, float]) ->
         complete[part] = max(complete[part], seconds(page.answer["complete_through"]))
     for row in due.keys() - given:
         report.breach("feed", f"{row} never came; the feed is complete through {dict(complete)}")
+
+
+def _check_table(report: Report, table: list[Json], feed: list[Json]) -> None:
+    def counted(rows: list[Json]) -> Counter[tuple[str, _Row]]:
+        return Counter((it["id"], _shown(it)) for it in rows)
+
+    stored, given = counted(table), counted(feed)
+    report.exercised["database"] += given.total()
+    for row in (stored - given) + (given - stored):
+        report.breach("database", f"the table has {stored[row]} of {row}")
 
 
 def _check_sums(book: Book, report: Report, rows: list[Json]) -> None:

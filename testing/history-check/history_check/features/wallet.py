@@ -11,10 +11,12 @@ from ..check.faults import CLOCK_SECONDS
 from ..check.report import Report
 from ..history import Attempt, Json, instant, seconds
 from .book import METER, Book, Call
+from .receipts import SOURCES, finals
 from .stage import Stage, minutely, new_key
 
 PROMISES = {"wallet": "grants are spent in order, and taken back"}
 SIZE, CAP = 200, 150
+_CREDIT = ("credit_left", "credit_expired")
 _PLAIN, _ROLLOVER, _NEVER = 0.0, 1e18, inf
 """In place of an expiry, these put the other grants in the order in which they are spent."""
 
@@ -51,6 +53,12 @@ class _Wallet:
     """The expiry, the key and what is left, in the order of spending."""
     lapsed: tuple[tuple[str, int], ...] = ()
     """What plain grants had left when their period ended, which can still be taken back."""
+    paid: tuple[int, ...] = (0, 0, 0)
+    """What the size, the plain grants and credit have paid in this period."""
+    receipts: tuple[tuple[float, tuple[int, ...]], ...] = ()
+    """For the end of each period, those three and the credit that was left."""
+    expired: tuple[tuple[float, str, int], ...] = ()
+    """The end of the period in which credit expired, its key and what it had left."""
 
     def left(self) -> dict[str, int]:
         return {key: left for _, key, left in self.grants if left}
@@ -62,8 +70,9 @@ class _Wallet:
         return replace(self, grants=tuple(it for it in self.grants if it[1] not in keys))
 
     def at(self, now: float) -> "_Wallet":
-        wallet = self.without(*(key for expiry, key, _ in self.grants if _PLAIN < expiry <= now))
+        wallet = self
         while wallet.period_end <= now:
+            wallet = wallet._expire(wallet.period_end)
             left = wallet.left()
             balance = min(CAP, left.pop("rollover", 0) + wallet.size_left)
             credits = ((expiry, key) for expiry, key, _ in wallet.grants if expiry != _PLAIN)
@@ -71,9 +80,23 @@ class _Wallet:
             plain = (
                 (key, left.get(key, 0)) for expiry, key, _ in wallet.grants if expiry == _PLAIN
             )
-            wallet = _Wallet(wallet.period_end + 60, SIZE, kept, (*wallet.lapsed, *plain))
+            receipt = wallet.period_end, (*wallet.paid, sum(it[2] for it in kept))
+            receipts, lapsed = (*wallet.receipts, receipt), (*wallet.lapsed, *plain)
+            wallet = _Wallet(
+                wallet.period_end + 60, SIZE, kept, lapsed, (0, 0, 0), receipts, wallet.expired
+            )
             wallet = wallet.plus(_ROLLOVER, "rollover", balance)
-        return wallet
+        return wallet._expire(now)
+
+    def _expire(self, now: float) -> "_Wallet":
+        lost = {key: left for expiry, key, left in self.grants if _PLAIN < expiry <= now}
+        expired = (*self.expired, *((self.period_end, *it) for it in lost.items()))
+        return replace(self.without(*lost), expired=expired)
+
+    def receipt(self, end: float) -> tuple[int, ...]:
+        wallet = self.at(end)
+        expired = sum(left for told, _, left in wallet.expired if told == end)
+        return (*dict(wallet.receipts).get(end, ()), expired)
 
     def during(self, call: Call) -> set["_Wallet"]:
         """What time may have made of it when the call took effect."""
@@ -92,7 +115,7 @@ class _Wallet:
             yield self.plus(expiry, request["key"], request["amount"])
         elif outcome.op == "take_back":
             if answer["amount"] == (dict(self.lapsed) | self.left()).get(request["key"], 0):
-                yield self.without(request["key"])
+                yield from self.without(request["key"])._disown(request["key"])
         elif outcome.op == "grants":
             if {it["key"]: it["left"] for it in answer["grants"] if it["left"]} == self.left():
                 yield self
@@ -102,12 +125,21 @@ class _Wallet:
         elif outcome.status == "allowed":
             yield self._spend(request["amounts"][METER])
 
+    def _disown(self, key: str) -> Iterator["_Wallet"]:
+        """Expired credit that is taken back is not told, unless its period is final already."""
+        yield replace(self, expired=tuple(it for it in self.expired if it[1] != key))
+        if any(it[1] == key and it[0] < self.period_end for it in self.expired):
+            yield self
+
     def _spend(self, amount: int) -> "_Wallet":
         due, grants = max(0, amount - self.size_left), []
+        paid = [self.paid[0] + amount - due, *self.paid[1:]]
         for expiry, key, left in self.grants:
             grants.append((expiry, key, max(0, left - due)))
+            paid[{_ROLLOVER: 0, _PLAIN: 1}.get(expiry, 2)] += min(left, due)
             due = max(0, due - left)
-        return replace(self, size_left=max(0, self.size_left - amount), grants=tuple(grants))
+        size_left = max(0, self.size_left - amount)
+        return replace(self, size_left=size_left, grants=tuple(grants), paid=tuple(paid))
 
 
 def check(book: Book, report: Report) -> None:
@@ -127,3 +159,9 @@ def check(book: Book, report: Report) -> None:
             if not wallets:
                 report.breach("wallet", f"the answer fits none of {before}", [call.outcome])
                 break
+        for row in finals(book, workspace) if wallets else ():
+            due = {it.receipt(seconds(row["period_end"])) for it in wallets}
+            plain = {"from_size": row["used"]}
+            shown = tuple((plain | row).get(it, 0) for it in (*SOURCES, *_CREDIT))
+            report.count("paid", "by the model")
+            report.expect("paid", shown in due, f"{workspace} should show one of {due}: {row}")

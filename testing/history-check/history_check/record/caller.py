@@ -26,6 +26,8 @@ _ROUTES = {
     "subject/usage": ("GET", _SUBJECT + "/usage"),
     "subject/put": ("PUT", _SUBJECT + "/limits/{name}"),
     "subject/delete": ("DELETE", _SUBJECT + "/limits/{name}"),
+    "members": ("GET", _SUBJECT + "/members"),
+    "overrides": ("POST", "/v1/workspaces/{workspace}/overrides"),
     "member/usage": ("GET", _MEMBER + "/usage"),
     "member/put": ("PUT", _MEMBER + "/limits/{name}"),
     "member/delete": ("DELETE", _MEMBER + "/limits/{name}"),
@@ -73,7 +75,8 @@ def _encode(op: str, request: Json) -> tuple[str, str, bytes | None, dict[str, s
     for part in ("workspace", "name", "subject", "member", "key"):
         if f"{{{part}}}" in path:
             path = path.replace(f"{{{part}}}", quote(fields.pop(part), safe=""))
-    headers = {"Idempotency-Key": fields.pop("key")} if op in ("put", "delete") else {}
+    keyed = op in ("put", "delete", "overrides")
+    headers = {"Idempotency-Key": fields.pop("key")} if keyed else {}
     if op == "gate":
         headers = {"Request-Id": fields.pop("key")} if "key" in fields else {}
         query = "?key_header=Request-Id" if headers else ""

@@ -71,7 +71,7 @@ def stop(nodes: list[Node], number: int = signal.SIGKILL) -> None:
         node.pid = None
 
 
-def _free_ports(count: int) -> int:
+def free_ports(count: int) -> int:
     """The first of a run of free ports, below those that outgoing connections take."""
     while True:
         first = random.randrange(20_000, 30_000)
@@ -92,7 +92,7 @@ class Cluster:
         plain: bool = False,
     ) -> None:
         """`plain` gives the nodes no options, for releases that lack them."""
-        port = port or _free_ports(3 * size + 1)
+        port = port or free_ports(3 * size + 1)
         options = ["--testing", f"--nodes={size}", f"--dir={folder}", f"--port={port}"]
         if not plain:
             options += ["--", "--warm-up-seconds=0"]  # It only makes the many restarts slower.

@@ -18,7 +18,7 @@ _EXCUSED = {"charge voided", "scope voided", "scope allowed", "scope expired"} |
 
 
 def commands(installed: Path, nodes: list[Node]) -> dict[str, list[str]]:
-    """For the folder that testing/upgrade/run fills."""
+    """For the folder that testing/upgrade/run or run-all fills."""
     urls = ",".join(f"http://{node.address}" for node in nodes)
     seeds = ",".join(node.binary for node in nodes)
     java = [f"{installed}/java", "-Xmx128m", "-cp", f"{installed}/lib/*"]

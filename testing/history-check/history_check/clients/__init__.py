@@ -1,0 +1,1 @@
+"""Judges what the shipped clients tell their callers."""
