@@ -204,11 +204,11 @@ It only read them, except where the table says "ran". Changes of signatures and 
 | Argument that no fix is possible | Verdict |
 |---|---|
 | [An old disk with no witness](bugs/old-disk-with-no-witness.md) | Right. The charges are on no disk that is left, so a refusal would only lead to a salvage without them |
-| [A seal that outlives a vouch](bugs/seal-outlives-vouch.md) | **Not shown: it is a choice.** Without seals the hole is closed, and a clean restart beside a dead node waits for a `vouch`, as the contract allows |
+| [A seal that outlives a vouch](bugs/seal-outlives-vouch.md) | **Not shown: it is a choice.** Without seals the hole is closed, and a clean restart beside a dead node waits for a `vouch`, as the promises allow |
 | [Old folders](bugs/old-folders-of-moved-cluster.md) | Right, as long as a cluster starts unaided after a full stop. Ran the claim about folders that moved one at a time with 3 to 7 and 9 nodes: it holds |
 | [Trial folders](bugs/trial-folder-passes-for-old-disk.md) | Right for a cluster that has committed nothing since, if snapshots of different instants are to start. The first second and the 30 restarts are bounds of this design. Ran a trial beside a stopped cluster: nothing is lost |
 | [A shortfall that no log has](bugs/restore-changes-shortfall.md) | Right that it cannot be recovered. Refusing those resends is possible, and would break their replay. No bill depends on it |
-| [A plain change whose hang-up is held back](bugs/given-up-put-crosses-healed-cut.md) | Right. Only a second word from the caller tells, and a redirect or a required ticket would fail the contract's plain PUT |
+| [A plain change whose hang-up is held back](bugs/given-up-put-crosses-healed-cut.md) | Right. Only a second word from the caller tells, and a redirect or a required ticket would fail the API's plain PUT |
 
 In [the list of limits](weaker-promises.md), rows 8, 10, 11 and 26 said too much or were out of date, and are corrected. Row 10 was run, and has been [fixed since](bugs/both-identity-files-lost.md).
 
@@ -229,7 +229,7 @@ What it restored or added has had no further check.
 | `RouterTest` | Twice a late answer, not 1.25 times | As strict: the same tolerance, for a new rule |
 | `MoveTest` | No longer expected to fail | Stricter |
 | `FullNodeTest` | Judges a refused call by its attempts | As strict about the node: no attempt may be in doubt. The call itself may now end `unknown` |
-| `HoldRules`, `KeyOutcome` | An extension counts from its call's first attempt | Looser by the call's length, and right: the contract's "now" is any time within the call |
+| `HoldRules`, `KeyOutcome` | An extension counts from its call's first attempt | Looser by the call's length, and right: the API's "now" is any time within the call |
 | `RestoreDifferentialTest` | More seeds and checks | Stricter. Old seeds keep their histories |
 | `test_reconciliation.py` | The first minute may have no row | As strict: the rows must still add up to the log |
 | `StatusCheck`, readiness | Also judges one that ended between two looks | Stricter |
@@ -875,9 +875,27 @@ A slice that stays on a slow server, repairs that keep beginning copies, impatie
 Three other findings got no such test, since they are missed goals that break no promise: the [month's end](months-end.md), a split that stays on three servers of a full fleet, and [records that move for a scarce budget](split-by-steps.md#what-stands-in-the-way).
 A `final` alert of an empty period that a plan changes in an outage [has no test either](checks-of-0.8-features.md).
 
-The fixture of Python's `test_streams.py` now freezes the objects that exist before a test. A collection of all of them took longer than the tests' holds of 0.3 s on a crowded machine, and a large heap made feb768a37 fail in the same way. No limit or assertion changed. No second model has checked this.
+## The last changes of 0.8.0
 
-Two tests of real processes failed once on a machine whose host took a quarter of its time, both as a change of leader would make them. `VouchAloneTest` now waits in its set-up until the range names a leader.
-`RemoteCommandsTest` accepts `already granted` for a first grant, which the command's own resend can cause. It still checks the total, and now requires that some new grant is called new. That is slightly looser, and no second model has checked either change.
+A model that wrote none of these changes read each diff since 64a7a8c7d, and judged it by reading. No audit of an answer was weakened.
 
-**`SimulateCommandTest` is looser.** Seeds 8 and 116 fail at 6246402d, and are not traced. The test still runs seeds 1 to 200, but now expects exactly those two failures, which are listed among the known issues. When they are fixed, it must demand none again.
+### Looser
+
+| Test | What it no longer catches | Verdict |
+|---|---|---|
+| `RemoteCommandsTest` | It accepts `already granted` for a first grant, so it would pass a command that said so of most new grants. | It is needed, since the command's own resend causes that after a change of leader. The total is still exact, and some new grant must be called new. Its check had also come to accept any text before the words, and **that is tightened**. |
+| Python's scripted tests with a timeout under 1 s | Their clock moves 10 ms with each request and at no other time. So they cannot see a client that pauses past its deadline. | They failed on crowded machines, and they assert statuses and bills, not times. The test of a node that never answers keeps the real clock, as do the scopes' table and the scenarios on a cluster. |
+| `scopes.csv`, "work after a suspended day" | The work now announces its silence, so no row has running work that is suspended for a day without doing so. | TypeScript may rightly stop such work first, so the old row had two outcomes. It now passes 85,000 s in place of 108,000, which is nearer to the bound of 23 hours. A new row has the bug that the race had hidden. |
+
+### As strict, or stricter
+
+| Tests | Verdict |
+|---|---|
+| `SimulateCommandTest` | As strict. For a few commits it expected seeds 8 and 116 to fail. Both were faults of the product and are fixed, and the file is again byte for byte what it was. |
+| `VouchAloneTest` | As strict. Only its set-up waits, until the range names a leader. |
+| Python's `test_streams.py` | As strict. Its fixture freezes the objects that exist before a test, since collecting them took longer than a hold of 0.3 s. The test's own generators are made afterwards, and are still collected. |
+| `OvertakenExpiryTest` | Stricter. Its one case keeps its figures and its audit, and seven were added. |
+| `scopes.csv`, "work after an idle day" | As strict. It waits until the first bill's answer has been read, and the node forgets the key before the day passes. The bills are the same. |
+| `MonthsEndTest` | Stricter. Its two cases of a credit's expiry moved to `LateThresholdsTest`, which demands the exact thresholds, also in a split workspace. |
+| `FinalAlertsTest`, `HttpProtocolTest` | They are no longer expected to fail, and have the same assertions. |
+| `FixedCapacityNode` | As strict. It marks a caller as 0.7.0's once for each connection, as a real greeting does. |
