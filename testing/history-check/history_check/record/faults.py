@@ -183,9 +183,9 @@ class Faults:
         return "four workspaces"
 
     def stalled_split(self) -> str:
-        """Always strikes the workspace of the caller who gives up at a refusal."""
+        """Always strikes the workspace of the caller who gives up at a refusal, if there is one."""
         least_split = sorted(self._ways, key=self._ways.__getitem__)[:4]
-        workspaces = sorted({LARGE.name, *least_split})
+        workspaces = sorted({LARGE.name, *least_split} & self._ways.keys())
         for workspace in workspaces:
             self._split(workspace, _STALL)
         return ",".join(workspaces)
