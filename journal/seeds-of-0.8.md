@@ -220,3 +220,12 @@ Its followers had been left behind and refused its first entry, so it committed 
 A mended release would have fared no better, so this could also keep a range down after its repair. A power cut within 150 ms of the stop is enough.
 
 A stopped replica is now left behind only by a leader that has itself committed past the stop. `LeftBehindReplicasTest` fails without the change, with and without the mended release.
+
+## A lost witness was awaited for good
+
+In seed 961000335 of `c55854e69`, a node on an old disk named a range that had merged away, and its machine was lost a second later. [As before](#a-witness-that-had-left-was-awaited-for-good), a restarted peer waited for it to take that back.
+The earlier fix ended that wait only for a witness that is no member, and a lost machine stays a member until an operator removes it.
+
+The directory now also names a witness as gone if it is down and is listed in no range. The witness of a split that the directory has not heard of is still listed in the parent, so it is still awaited.
+By reading, the wait now ends too soon if the directory has heard of none of that witness's replicas. That makes a node ready early, and changes no answer.
+`ReadinessTest.norForOneThatIsDownAndWhoseReplicasAreReplaced` fails without the change, and the seed passes with it on its own build.

@@ -175,6 +175,29 @@ class ReadinessTest {
   @Test
   void aNodeDoesNotWaitForAWitnessThatHasLeftTheCluster() {
     TestCluster cluster = new TestCluster();
+    TestNode node = restartBesideAFalseWitness(cluster);
+    cluster.node("n3").wipe();
+    cluster.run(5_000);
+    assertThat(node.isReady()).isFalse();
+
+    cluster.node("n3").start();
+    cluster.await("it is ready", 60_000, node::isReady);
+  }
+
+  @Test
+  void norForOneThatIsDownAndWhoseReplicasAreReplaced() {
+    TestCluster cluster = new TestCluster();
+    TestNode node = restartBesideAFalseWitness(cluster);
+    cluster.node("n3").kill();
+    cluster.run(60_000);
+    assertThat(node.isReady()).isFalse();
+
+    cluster.plan(1).node("n4").start();
+    cluster.await("it is ready", 120_000, node::isReady);
+  }
+
+  /** Returns n1, to which n3 has just named a range that has merged away. */
+  private static TestNode restartBesideAFalseWitness(TestCluster cluster) {
     cluster.placement = PlacementSettings.DEFAULTS.mergingAfter(10_000);
     TestNode node = cluster.plan(3).startAll().node("n1");
     TestNode witness = cluster.node("n3");
@@ -186,7 +209,6 @@ class ReadinessTest {
     cluster.await("a merge", 120_000, () -> cluster.groups().size() < ranges);
     cluster.run(60_000);
 
-    // It names a range that has merged away, and is gone before it can take that back.
     witness.kill();
     witness.disk = beforeTheMerge;
     witness.served.clear();
@@ -196,13 +218,8 @@ class ReadinessTest {
     node.start();
     cluster.await("the question", 20_000, () -> witness.served.containsKey("votes-in"));
     cluster.run(10);
-    witness.wipe();
     cluster.severed.clear();
-    cluster.run(5_000);
-    assertThat(node.isReady()).isFalse();
-
-    witness.start();
-    cluster.await("it is ready", 60_000, node::isReady);
+    return node;
   }
 
   private static RangeDescriptor forgetTheOnlyRangeOfN4(TestCluster cluster) {

@@ -242,7 +242,7 @@ public final class DirectoryProtocol {
   /**
    * The groups in which a node votes, and the descriptors that it asked for.
    *
-   * @param gone the witnesses that are no members, if the directory answers
+   * @param gone from the directory: the witnesses that are no members, or down with no replicas
    */
   public record Seats(List<Long> groups, RangePage described, List<Long> gone) {}
 

@@ -83,12 +83,11 @@ record DirectoryQueries(
     Report report = liveness.report(node);
     return listed != null
         && listed.draining()
-        && state.replicasOn(node) == 0
+        && !hasReplicas(node)
         && report != null
         && liveness.knowsOfDrain(node)
         && !report.load().open()
-        && report.load().replicas() == 0
-        && (directory == null || !directory.nodes().contains(node));
+        && report.load().replicas() == 0;
   }
 
   Seats seats(SeatsOf asked) {
@@ -98,7 +97,16 @@ record DirectoryQueries(
             .map(RangeDescriptor::group)
             .toList(),
         page(asked.described().stream().limit(DirectoryProtocol.PAGE).toList()),
-        asked.witnesses().stream().filter(node -> state.listed(node) == null).toList());
+        asked.witnesses().stream().filter(this::isGone).toList());
+  }
+
+  /** A lost machine stays a member until it is removed, though nothing counts on it any more. */
+  private boolean isGone(long node) {
+    return state.listed(node) == null || (!isStale() && !liveness.isUp(node) && !hasReplicas(node));
+  }
+
+  private boolean hasReplicas(long node) {
+    return state.replicasOn(node) > 0 || (directory != null && directory.nodes().contains(node));
   }
 
   /** Some of the ranges that may have no leader. In a large cluster, each costs new connections. */
