@@ -103,47 +103,6 @@ def test_an_impatient_call_waits_only_while_a_round_trip_fits(
     assert check()[0] == pytest.approx(send_by, rel=0.01)
 
 
-@pytest.mark.parametrize(
-    ("timeout", "trip", "first", "second", "leaves"),
-    [
-        (0.1, 0.09, "ww", "w", False),
-        (0.1, 0.07, "ww", "w", True),
-        (0.1, 0.09, "w", "w", True),
-        (0.1, 0.09, "ww", "v", True),
-        (1.0, 0.9, "ww", "w", True),
-    ],
-)
-def test_while_trips_are_too_slow_a_busy_workspace_sends_one_batch_in_each(
-    monkeypatch: pytest.MonkeyPatch,
-    timeout: float,
-    trip: float,
-    first: str,
-    second: str,
-    leaves: bool,
-) -> None:
-    batcher, clock = Batcher(Nodes(URLS), timeout), [0.0]
-    monkeypatch.setattr("time.monotonic", lambda: clock[0])
-
-    def check(workspaces: str) -> batch.Batch | None:
-        for workspace in workspaces:
-            call = Call("check", "POST", (), {"workspace": workspace})
-            attempt = entry.Attempt(call, "{}", {}, clock[0] + 1, clock[0] + 1, False)
-            attempt.waiter = Future[Answer]()
-            batcher.add(attempt)
-        return batcher.take()
-
-    for _ in range(100):
-        sent = check("w")
-        assert sent
-        clock[0] += trip
-        batcher.ended(sent, None)
-    assert check(first)
-    clock[0] += 0.01
-    assert bool(check(second)) == leaves
-    clock[0] += trip
-    assert bool(batcher.take()) != leaves
-
-
 def test_a_node_that_decides_nothing_is_left_even_for_a_silent_one() -> None:
     nodes = Nodes(URLS[:2])
     nodes.fell_silent(silent := nodes.current, 0)

@@ -142,7 +142,8 @@ export class Batcher {
     const batch: Batch = new Batch(entries, node, this.#clientTimeoutMs, (entry, answer) => {
       if (!hasAnswer) {
         hasAnswer = true;
-        this.#noteRoundTrip(performance.now() - batch.sentAt);
+        const tookMs = performance.now() - batch.sentAt;
+        this.#roundTripMs += (tookMs - this.#roundTripMs) / ROUND_TRIPS_REMEMBERED;
       }
       const left = (unanswered.get(entry.workspace) ?? 0) - 1;
       unanswered.set(entry.workspace, left);
@@ -161,13 +162,6 @@ export class Batcher {
     if (this.#nodes.beginsProbe()) {
       await this.#probe(this.#nodes.own).catch(() => {});
     }
-  }
-
-  #noteRoundTrip(tookMs: number): void {
-    this.#roundTripMs += (tookMs - this.#roundTripMs) / ROUND_TRIPS_REMEMBERED;
-    const timeoutMs = this.#clientTimeoutMs;
-    const isSlow = timeoutMs < SHORT_TIMEOUT_MS && this.#roundTripMs > timeoutMs * 0.75;
-    this.#batched.slowTripMs = isSlow ? this.#roundTripMs : 0;
   }
 
   /** Asks whether that node is ready again, so that no call has to find out. */

@@ -15,7 +15,6 @@ const MAX_BATCH_CHARACTERS = 256 << 10;
 const GAP_MS = 4;
 const FREE_BATCHES = 2;
 const MAX_GAP_MS = 100;
-const MAX_SLOW_GAP_MS = 500;
 
 /** One workspace's unsent entries, and the number of batches in which it awaits answers. */
 class Share {
@@ -37,8 +36,6 @@ class Share {
 /** Decides when the next batch leaves and what is in it, and bounds what is unanswered. */
 export class Window {
   unsent = 0;
-  /** The round trip while its answers come too late for their callers, and otherwise 0. */
-  slowTripMs = 0;
   readonly #batchSize: number;
   readonly #expired: (entry: Entry) => void;
   readonly #shares = new Map<string, Share>();
@@ -76,10 +73,6 @@ export class Window {
     }
     if (this.#latest === undefined || this.#readyEntries >= this.#batchSize) {
       return 0;
-    }
-    if (this.slowTripMs > 0 && this.#latest.length > 1 && this.#allAwaitAnswers()) {
-      // More batches would keep a full node's answers late, and their calls would come back.
-      return this.#latestAt + Math.min(this.slowTripMs, MAX_SLOW_GAP_MS);
     }
     return this.#latestAt + Math.min((this.#batches - FREE_BATCHES) * GAP_MS, MAX_GAP_MS);
   }
@@ -131,16 +124,6 @@ export class Window {
       this.#refile(share);
     }
     return next;
-  }
-
-  /** Otherwise one workspace would wait for another, which may have stalled. */
-  #allAwaitAnswers(): boolean {
-    for (const share of this.#ready) {
-      if (share.batches === 0) {
-        return false;
-      }
-    }
-    return true;
   }
 
   #fill(now: number): Entry[] {

@@ -154,9 +154,6 @@ class Batcher:
             batch.has_answer = True
             took = time.monotonic() - batch.sent_at
             self._round_trip += (took - self._round_trip) / _ROUND_TRIPS_REMEMBERED
-            timeout = self._client_timeout
-            is_slow = timeout < SHORT_TIMEOUT and self._round_trip > timeout * 3 / 4
-            self._batched.slow_trip = self._round_trip if is_slow else 0.0
         counts = batch.unanswered_by_workspace
         counts[entry.workspace] = left = counts[entry.workspace] - 1
         if not left:

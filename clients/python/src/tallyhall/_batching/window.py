@@ -16,7 +16,6 @@ MAX_BATCH_BYTES = 256 << 10
 # So the slower the node, the fewer and larger the batches.
 _GAP_SECONDS = 0.004
 _MAX_GAP_SECONDS = 0.1
-_MAX_SLOW_GAP_SECONDS = 0.5
 
 
 class _Share:
@@ -37,8 +36,6 @@ class _Share:
 class Window:
     def __init__(self, batch_size: int) -> None:
         self.unsent = 0
-        # The round trip while its answers come too late for their callers, and otherwise 0.
-        self.slow_trip = 0.0
         self._batch_size = batch_size
         self._shares: dict[str, _Share] = {}
         # The workspaces that may send, in the order of their turns, and their entries in all.
@@ -64,9 +61,6 @@ class Window:
             return math.inf
         if self._latest is None or self._ready_entries >= self._batch_size:
             return 0
-        if self.slow_trip and len(self._latest) > 1 and self._all_await_answers():
-            # More batches would keep a full node's answers late, and their calls would come back.
-            return self._latest_at + min(self.slow_trip, _MAX_SLOW_GAP_SECONDS)
         return self._latest_at + min(self._batches * _GAP_SECONDS, _MAX_GAP_SECONDS)
 
     def take(self, now: float, expired: list[Entry]) -> list[Entry]:
@@ -109,10 +103,6 @@ class Window:
         for share in self._shares.values():
             yield from share.settlements
             yield from share.others
-
-    def _all_await_answers(self) -> bool:
-        """Otherwise one workspace would wait for another, which may have stalled."""
-        return all(share.batches for share in self._ready.values())
 
     def _fill(self, now: float, expired: list[Entry]) -> list[Entry]:
         shares = list(islice(self._ready.values(), self._batch_size))

@@ -18,8 +18,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Batches decisions over HTTP as the Python client does. A batch leaves at once if the last one is
- * answered, and otherwise after a delay that grows with the number of unanswered batches. While
- * impatient callers' answers come too late, that delay is a round trip.
+ * answered, and otherwise after a delay that grows with the number of unanswered batches.
  */
 public final class BatchingCaller implements Caller {
   private static final int MAX_BATCH = 500;
@@ -27,7 +26,6 @@ public final class BatchingCaller implements Caller {
   private static final int MAX_UNANSWERED_PER_WORKSPACE = 4;
   private static final long DELAY_PER_BATCH_NANOS = 4_000_000;
   private static final long MAX_DELAY_NANOS = 100_000_000;
-  private static final long MAX_SLOW_DELAY_NANOS = 500_000_000;
 
   private static final long SHORT_TIMEOUT_MS = 1_000;
   private static final int ROUND_TRIPS_REMEMBERED = 8;
@@ -80,7 +78,6 @@ public final class BatchingCaller implements Caller {
   private Batch latest = new Batch();
   private long latestLeftAt;
   private long roundTripNanos;
-  private long timeoutMs;
   private int unanswered;
   private int unsent;
   private boolean flushScheduled;
@@ -100,10 +97,9 @@ public final class BatchingCaller implements Caller {
     }
     Workspace workspace = workspaces.computeIfAbsent(decide.workspace(), _ -> new Workspace());
     boolean settles = decide.op().settles() || decide.op() == Op.RECORD || decide.finishOnly();
-    this.timeoutMs = timeoutMs;
     Attempt attempt = Attempt.of(request, timeoutMs, listener);
     (settles ? workspace.settlements : workspace.others)
-        .add(new Unsent(attempt, attempt.timeoutAt() - keptBackNanos()));
+        .add(new Unsent(attempt, attempt.timeoutAt() - keptBackNanos(timeoutMs)));
     waiting.add(workspace);
     unsent++;
     flushSoon();
@@ -122,7 +118,7 @@ public final class BatchingCaller implements Caller {
   }
 
   /** An impatient call is sent only while a round trip and a quarter still fits. */
-  private long keptBackNanos() {
+  private long keptBackNanos(long timeoutMs) {
     return timeoutMs < SHORT_TIMEOUT_MS && unanswered > 0
         ? Math.min(roundTripNanos * 5 / 4, TimeUnit.MILLISECONDS.toNanos(timeoutMs) * 3 / 4)
         : 0;
@@ -142,7 +138,8 @@ public final class BatchingCaller implements Caller {
   private void flush() {
     while (unsent > 0 && unanswered < MAX_UNANSWERED) {
       long now = System.nanoTime();
-      long dueIn = latestLeftAt + delayNanos() - now;
+      long dueIn =
+          latestLeftAt + Math.min(MAX_DELAY_NANOS, unanswered * DELAY_PER_BATCH_NANOS) - now;
       if (dueIn > 0 && unsent < MAX_BATCH && !latest.unansweredByWorkspace.isEmpty()) {
         flushAfter(dueIn);
         return;
@@ -156,15 +153,6 @@ public final class BatchingCaller implements Caller {
       unanswered++;
       http.call(batch.attempts);
     }
-  }
-
-  private long delayNanos() {
-    boolean isSlow =
-        timeoutMs < SHORT_TIMEOUT_MS
-            && roundTripNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMs) * 3 / 4;
-    return isSlow && latest.attempts.size() > 1 && waiting.stream().allMatch(it -> it.batches > 0)
-        ? Math.min(MAX_SLOW_DELAY_NANOS, roundTripNanos)
-        : Math.min(MAX_DELAY_NANOS, unanswered * DELAY_PER_BATCH_NANOS);
   }
 
   private void flushAfter(long nanos) {
