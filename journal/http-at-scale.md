@@ -43,7 +43,7 @@ That is 43 to 45 ms, or twice the binary median. So 1.5 times cannot be reached 
 | **Such a client sends a call only while a round trip fits,** and a reserve's resend travels at once | With kept answers, and no lingering in large batches, 9 calls undecided, where the build before had 1,155,908 on the same rig. One run each | Such a call can end `busy` after a quarter of its timeout |
 
 **The kept answers are not in the product.** In `experiments/http-keeps-slow-answers.patch` a node keeps for 2 s the answer to a forwarded charge that took over 40 ms, and gives it to the resend.
-The last run below had that patch, and no run has had the product without it. It was never measured alone.
+The last run below had that patch, and no run has had the product without it. Measured alone later, it [did not help](impatient-http.md), and nor did telling the node the timeout.
 
 BoringSSL sends nothing once it has read the caller's `close_notify`, which is why [it lost before](http-batching.md#native-tls). The socket now opens no TLS record while it owes an answer, so that alert is read only after the last answer has been sealed.
 
