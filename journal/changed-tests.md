@@ -885,7 +885,9 @@ A model that wrote none of these changes read each diff since 64a7a8c7d, and jud
 |---|---|---|
 | `RemoteCommandsTest` | It accepts `already granted` for a first grant, so it would pass a command that said so of most new grants. | It is needed, since the command's own resend causes that after a change of leader. The total is still exact, and some new grant must be called new. Its check had also come to accept any text before the words, and **that is tightened**. |
 | Python's scripted tests with a timeout under 1 s | Their clock moves 10 ms with each request and at no other time. So they cannot see a client that pauses past its deadline. | They failed on crowded machines, and they assert statuses and bills, not times. The test of a node that never answers keeps the real clock, as do the scopes' table and the scenarios on a cluster. |
-| `scopes.csv`, "work after a suspended day" | The work now announces its silence, so no row has running work that is suspended for a day without doing so. | TypeScript may rightly stop such work first, so the old row had two outcomes. It now passes 85,000 s in place of 108,000, which is nearer to the bound of 23 hours. A new row has the bug that the race had hidden. |
+| `scopes.csv`, "work after a suspended day" | The work now announces its silence, so no row has running work that is suspended for a day without doing so. | A client may rightly stop such work first, so the old row had two outcomes. It now passes 85,000 s in place of 108,000, which is nearer to the bound of 23 hours. A new row has the bug that the race had hidden. |
+| `planted-bugs/quick.txt` | About 20 bugs that CI left to the simulation now name a Java test. So CI no longer notices if the simulation's audits go blind to them. | It saves CI's time, and every bug must still be caught. `tallyhall hunt` still demands them of the simulation with the same options, apart from `single-cluster-admits`. So run it before each release. |
+| `quiet-stream-loses-its-hold` | Its dropped generator lies in a cycle, where it was in a variable. So it no longer demands that a referenced one is stopped. | The client no longer does that, by design, and the changelog says so. |
 
 ### As strict, or stricter
 
@@ -899,3 +901,8 @@ A model that wrote none of these changes read each diff since 64a7a8c7d, and jud
 | `MonthsEndTest` | Stricter. Its two cases of a credit's expiry moved to `LateThresholdsTest`, which demands the exact thresholds, also in a split workspace. |
 | `FinalAlertsTest`, `HttpProtocolTest` | They are no longer expected to fail, and have the same assertions. |
 | `FixedCapacityNode` | As strict. It marks a caller as 0.7.0's once for each connection, as a real greeting does. |
+| `half-full-node-stays-behind` | As strict. Its set-up had stopped causing a whole copy, and now forces one. It still requires that the copy did not fit at once. |
+| `recovery_kit.py`, `connectors_kit.py`, `fleet.py`, `test_manual.py` | Only set-up changed: a wrong clock, a new ticket where the answer asks for one, a heap, and the names of files. |
+| `CircularWaitsTest`, `ReadinessTest` | They gained cases. The old ones moved into helpers with the same steps and draws. |
+| `RewoundHolderTest` | It is new, and was rewritten with its fix. The two faults that remain are expected to fail. |
+| `.ci/checks`, `clients/test`, `testing/models/run`, `planted-bugs/run` | As strict. The same steps run side by side, and a failure of any fails the whole. Error Prone runs on a copy, and never covered the tests. The three parts of the scenarios leave none out. |

@@ -37,4 +37,6 @@ def check(attempts: list[Attempt], closing: Closing, report: Report) -> None:
         report.expect("hot", right, f"{workspace} has {taken} calls, and was told {told}")
         listings = (it for it in attempts if it.op == "admin/ranges" and it.status == "ok")
         own = (it for it in listings if it.request.get("workspace") == workspace)
-        report.details["hot"]["steps seen"] += len({len(it.answer["ranges"]) for it in own})
+        report.details["hot"][f"steps of {workspace}"] = len(
+            {len(it.answer["ranges"]) for it in own}
+        )

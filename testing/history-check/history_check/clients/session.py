@@ -127,6 +127,7 @@ class _Session:
         """Deals the faults like cards, so that each one strikes at least once."""
         deck = {name: partial(FAULTS[name], self._faults) for name in self._settings.faults}
         cards: list[tuple[str, Callable[[], str]]] = [(scopes.OUTAGE, self._outage)]
+        cards.append(("relays", self._force_relays))
         cards += [(name, deck[name]) for name in self._settings.faults]
         besides = [it for it in ("kill", "pause", "cut_off") if it in deck]
         cards += [("hot_split", partial(self._split_hot, deck[it])) for it in besides]
@@ -147,6 +148,13 @@ class _Session:
         for node in self._cluster.nodes:
             node.start()
         return "every node"
+
+    def _force_relays(self) -> str:
+        """Hides each node from the callers in turn, so that the others have to carry its calls."""
+        for node in self._caller.nodes:
+            self._caller.send("testing/partition", {"from": "clients", "for_ms": 3000}, node=node)
+            time.sleep(3.5)
+        return "around every node"
 
     def _split_hot(self, fault: Callable[[], str]) -> str:
         workspace = self._load.open_hot()
