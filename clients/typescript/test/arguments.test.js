@@ -1,8 +1,10 @@
 // JSON and URLs would drop or convert these without a word.
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { afterEach, test } from "node:test";
 import { Client } from "tallyhall";
-import { ALLOWED, COMMITTED, ONE, scripted } from "./script.js";
+import { ALLOWED, COMMITTED, ONE, scripted, useRealClock } from "./script.js";
+
+afterEach(useRealClock);
 
 const DAY = { limit: 1, period: "day" };
 

@@ -1,9 +1,20 @@
 // How calls share requests. The test decides when each call is answered.
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { scenario } from "./held-node.js";
-import { ALLOWED, BUSY, COMMITTED, ONE, refusal, scripted, withCode } from "./script.js";
+import {
+  ALLOWED,
+  BUSY,
+  COMMITTED,
+  ONE,
+  refusal,
+  scripted,
+  useRealClock,
+  withCode,
+} from "./script.js";
+
+afterEach(useRealClock);
 
 const VOIDED = { status: "voided" };
 const UNKNOWN = { ...BUSY, status: "unknown" };

@@ -1,8 +1,10 @@
 // A `fetch` may send a request twice, and show only the second reply.
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { afterEach, test } from "node:test";
 import { Client } from "tallyhall";
-import { ALLOWED, BUSY, ONE, refusal, scripted } from "./script.js";
+import { ALLOWED, BUSY, ONE, refusal, scripted, useRealClock } from "./script.js";
+
+afterEach(useRealClock);
 
 const REFUSED = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
 

@@ -1,6 +1,6 @@
 // Histories that a real cluster cannot be made to produce on demand.
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { afterEach, test } from "node:test";
 import { Batcher } from "../dist/batching/batcher.js";
 import { Nodes } from "../dist/nodes.js";
 import {
@@ -11,8 +11,11 @@ import {
   ONE,
   refusal,
   scripted,
+  useRealClock,
   withCode,
 } from "./script.js";
+
+afterEach(useRealClock);
 
 const REFUSED = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
 const REFUSALS = ["no_limit", "too_old", "mismatch", "invalid", "unauthorized", "forbidden"];

@@ -1,9 +1,22 @@
 // Ways out of a scoped reservation that a real cluster cannot be made to produce on demand.
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { test } from "node:test";
+import { afterEach, test } from "node:test";
 import { recordKey, UnbilledError } from "tallyhall";
-import { ALLOWED, agree, BUSY, COMMITTED, GONE, LOST, refusal, scripted, until } from "./script.js";
+import {
+  ALLOWED,
+  agree,
+  BUSY,
+  COMMITTED,
+  GONE,
+  LOST,
+  refusal,
+  scripted,
+  until,
+  useRealClock,
+} from "./script.js";
+
+afterEach(useRealClock);
 
 const NINE = { tokens: 9 };
 const isUnknown = (error) => error.answer.status === "unknown";
@@ -98,10 +111,13 @@ test("a process that exits without closing names its unbilled work", () => {
 test("work after a lost report is billed with it", async (t) => {
   t.mock.method(console, "error", () => {});
   const answer = ({ amounts }) => (amounts.tokens === 4 ? BUSY : COMMITTED);
-  const { client, reports } = scripted(100, ALLOWED, answer);
+  const { client, reports, clock } = scripted(100, ALLOWED, answer);
   await client.withReservation("w", NINE, { key: "k" }, async (hold) => {
     useFour(hold);
-    await assert.rejects(client.close(), UnbilledError);
+    const closing = client.close();
+    // It first gives the work time to end.
+    clock.ms += 60_000;
+    await assert.rejects(closing, UnbilledError);
     hold.use("tokens", 2);
   });
   assert.equal(reports(true).at(-1), 6);

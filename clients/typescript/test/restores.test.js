@@ -1,8 +1,20 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { recordKey } from "tallyhall";
-import { ALLOWED, agree, BUSY, COMMITTED, LOST, ONE, refusal, scripted } from "./script.js";
+import {
+  ALLOWED,
+  agree,
+  BUSY,
+  COMMITTED,
+  LOST,
+  ONE,
+  refusal,
+  scripted,
+  useRealClock,
+} from "./script.js";
+
+afterEach(useRealClock);
 
 test("the record for a voided key is as old as its report", async () => {
   const { client, sent } = scripted(60_000, ALLOWED, LOST, refusal("conflict"), COMMITTED);

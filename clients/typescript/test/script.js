@@ -56,13 +56,30 @@ function echoing({ workspace, key }, body) {
   return body?.status && !body.workspace && !body.key ? { workspace, key, ...body } : body;
 }
 
+let scriptedClock;
+
+/** On it each request takes 10 ms and nothing else takes any, however crowded the machine. */
+function useScriptedClock() {
+  scriptedClock ??= { ms: performance.now() };
+  performance.now = () => scriptedClock.ms;
+  return scriptedClock;
+}
+
+/** To be called after a test that gave `scripted` a timeout under a second. */
+export function useRealClock() {
+  scriptedClock = undefined;
+  delete performance.now;
+}
+
 /**
  * A client that meets these outcomes in order, and the last one from then on. An outcome is an
  * error, a body, a response, or a function of the request's body.
  */
 export function scripted(timeoutMs, ...outcomes) {
   const sent = [];
+  const clock = timeoutMs < 1_000 ? useScriptedClock() : { ms: 0 };
   const fetch = async (url, { body, headers, redirect }) => {
+    clock.ms += 10;
     const next = outcomes[Math.min(sent.length, outcomes.length - 1)];
     const request = { url, body: JSON.parse(body ?? "null"), redirect };
     const [key, ticket] = [headers.get("idempotency-key"), headers.get("tallyhall-ticket")];
@@ -78,6 +95,7 @@ export function scripted(timeoutMs, ...outcomes) {
   };
   return {
     sent,
+    clock,
     /** The totals of `tokens` in the final reports, or in the running ones. */
     reports: (isFinal) =>
       sent

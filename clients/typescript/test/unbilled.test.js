@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { text } from "node:stream/consumers";
-import { test } from "node:test";
+import { afterEach, test } from "node:test";
 import { Client, recordKey } from "tallyhall";
 import {
   ALLOWED,
@@ -13,8 +13,11 @@ import {
   refusal,
   scripted,
   startOfLogged,
+  useRealClock,
   withCode,
 } from "./script.js";
+
+afterEach(useRealClock);
 
 const NO_LIMIT = { ...refusal("no_limit"), meter: "images" };
 const BOTH = { tokens: 9, images: 2 };
