@@ -13,6 +13,7 @@ import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a restarted node is ready, the next may be taken away. */
 class ReadinessTest {
@@ -123,6 +124,28 @@ class ReadinessTest {
     cluster.severed.clear();
     cluster.await("it is ready", 20_000, node::isReady);
     assertThat(node.host.machine(range.group())).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "if no peer answers, a directory that is behind is believed",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatHearsNoPeerAtAll() {
+    TestCluster cluster = new TestCluster();
+    cluster.placement = NO_BALANCING;
+    TestNode node = cluster.plan(3).startAll().plan(1).startAll().node("n4");
+    MemoryDisk withoutTheRange = node.disk.copy();
+    cluster.nodes.forEach(each -> each.lostCalls.addAll(List.of("directory.change", "votes-in")));
+    RangeDescriptor range = giveOneRangeTo(cluster, node);
+    node.kill();
+    node.disk = withoutTheRange;
+    TestNode leader = nodeWhere(cluster, id -> id == range.leader());
+    cluster.severed.add(List.of(node.address, leader.address));
+
+    node.start();
+    cluster.run(10_000);
+
+    assertThat(node.isReady()).as("ready without its range").isFalse();
   }
 
   @Test
