@@ -229,3 +229,16 @@ The earlier fix ended that wait only for a witness that is no member, and a lost
 The directory now also names a witness as gone if it is down and is listed in no range. The witness of a split that the directory has not heard of is still listed in the parent, so it is still awaited.
 By reading, the wait now ends too soon if the directory has heard of none of that witness's replicas. That makes a node ready early, and changes no answer.
 `ReadinessTest.norForOneThatIsDownAndWhoseReplicasAreReplaced` fails without the change, and the seed passes with it on its own build.
+
+## Failures that stay
+
+These were traced too late for a change of the product or of an audit.
+
+| Seed | What happened | Whose fault |
+|---|---|---|
+| 961000401 of `c55854e69` | A node had missed a split, and was cut off just as it asked its peers which ranges count on it. None answered, and its own copy of the directory knew of no such range, so it was ready | The product's. `ReadinessTest.soDoesOneThatHearsNoPeerAtAll` is expected to fail. Demanding one answer would be simple, but by reading a node whose peers are all further away than the question's 900 ms would then never be ready |
+| 961000775 of `c55854e69` | A node's checkpoint was deleted while it was making a stopped range's last good state from it. It ended after 30 tries | The simulation's. [That exit is documented](../core/replication.md#when-code-throws), but it counts as a crash |
+| 970000156 of `848f1a6ca` | A hold was open in a backup, and its slice later merged into home. A salvage took home from a survivor and the slice from that backup, and the restore made the hold a lost key | The audit's and the manual's, which knew that rule only for splits. Home may have counted the hold's commit, so the drop is deliberate. The command counted it, and named the periods |
+
+The manual now names the merge. With the audit's excuse widened for a trial, the last seed passes, so the hold's commit got `too_old` and nothing counted twice.
+That excuse was wider than the rule, and was not kept. An exact one needs the instants at which homes absorbed their slices.
