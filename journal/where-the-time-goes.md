@@ -92,6 +92,8 @@ The audit of the same number of keys was complete and clean, and nothing was und
 The hot leader went from 131,000 attempts a second to 37,000 over nine seconds, and its mean attempt never passed 32 ms meanwhile. The hot callers heard 12 `busy` answers in the whole run, and counted 121,040 timeouts.
 The steady generators had a p99 under 100 ms in all seconds but two. The worst second is a seventh of the first run's, but these are single runs on different machines.
 
+The finished build's [table is from 24 servers](last-visits-of-0.8.md#the-main-job-on-24-servers).
+
 ## What stands in the way
 
 - **A slice stays on a server that turns slow.** Each has 3% of the calls, so one such server sets the p99. A rule that moved them [flapped](split-by-steps.md).
