@@ -885,6 +885,7 @@ A model that wrote none of these changes read each diff since 64a7a8c7d, and jud
 |---|---|---|
 | `RemoteCommandsTest` | It accepts `already granted` for a first grant, so it would pass a command that said so of most new grants. | It is needed, since the command's own resend causes that after a change of leader. The total is still exact, and some new grant must be called new. Its check had also come to accept any text before the words, and **that is tightened**. |
 | Python's scripted tests with a timeout under 1 s | Their clock moves 10 ms with each request and at no other time. So they cannot see a client that pauses past its deadline. | They failed on crowded machines, and they assert statuses and bills, not times. The test of a node that never answers keeps the real clock, as do the scopes' table and the scenarios on a cluster. |
+| TypeScript's scripted tests with a timeout under 1 s | The same, and one test now moves that clock past the wait of `close`. | By their author's count, 2 of 9 runs failed under pauses before. No assertion changed. |
 | `scopes.csv`, "work after a suspended day" | The work now announces its silence, so no row has running work that is suspended for a day without doing so. | A client may rightly stop such work first, so the old row had two outcomes. It now passes 85,000 s in place of 108,000, which is nearer to the bound of 23 hours. A new row has the bug that the race had hidden. |
 | `planted-bugs/quick.txt` | About 20 bugs that CI left to the simulation now name a Java test. So CI no longer notices if the simulation's audits go blind to them. | It saves CI's time, and every bug must still be caught. `tallyhall hunt` still demands them of the simulation with the same options, apart from `single-cluster-admits`. So run it before each release. |
 | `quiet-stream-loses-its-hold` | Its dropped generator lies in a cycle, where it was in a variable. So it no longer demands that a referenced one is stopped. | The client no longer does that, by design, and the changelog says so. |
