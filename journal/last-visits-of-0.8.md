@@ -8,7 +8,7 @@ since it has neither robbed hosts nor their packets, and cannot cut a machine's 
 3. How soon is the backlog gone when all 24 restart at once? It took 19 s in 0.6.0, and the goal is 8.
 4. On machines of one core with three nodes each, does it form, split, lose 5% of its machines and then a zone, with nothing undecided and a true `status`? On 250 such machines, 0.6.0 left 4,287 calls undecided.
 
-The last question is meant for 1,000 machines, which would take about 350 core-hours. We have 63 for all four, so each runs once, and the last on about a hundred machines.
+The last question is meant for 1,000 machines, which would take about 350 core-hours. All four had to fit in 63, so each runs once, and the last on about a hundred machines.
 
 We dropped the second question, since the [rule that was to answer it](http-at-scale.md) was taken back before the visit. All runs are of 848f1a6ca, with TLS and default settings.
 
