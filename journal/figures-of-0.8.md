@@ -108,6 +108,12 @@ They are 4.0 and 3.8 times PostgreSQL's peak. It once reached [588,000](peers.md
 | | `03724813` | 31 | 25 | 60 | Undecided | 78 | 688 | 403 | 125 | 410,914 | 9,904 |
 | | 0.7.0 | 53 | 975 | Undecided | Undecided | 10 | 12,321 | Undecided | 125 | 37,736,436 | 429,140 |
 | | `03724813` | 18 | 38 | 113 | Undecided | 78 | 1,036 | 9,306 | 121 | 1,238,063 | 2,993 |
+| `last-drop` | 0.7.0 | 4 | 10.4 | 19.8 | 49 | 18 | 20 | 5,341 | 136 | 1,809,565 | 0 |
+| | `848f1a6c` | 104 | 13.6 | 28.0 | 125 | 19 | 49 | 1,163 | 135 | 1,726 | 0 |
+| | 0.7.0 | 108 | 13.4 | 27.3 | 74 | 19 | 41 | 1,974 | 137 | 95,919 | 0 |
+| | `848f1a6c` | 36 | 10.6 | 20.5 | 157 | 18 | 75 | 2,998 | 142 | 4,475 | 0 |
+| | 0.7.0 | 1 | 9.6 | 18.3 | 32 | 37 | 19 | 281 | 136 | 127 | 0 |
+| | `848f1a6c` | 130 | 13.9 | 27.5 | 171 | 18 | 42 | 3,293 | 139 | 6,967 | 0 |
 | `faults` | 0.7.0 | 2 | 4.1 | 10.3 | 138 | 16 | 256 | 2,507 | 128 | 114,695 | 0 |
 | | `848f1a6c` | 13 | 3.9 | 10.4 | 31 | 16 | 26 | 930 | 135 | 45 | 0 |
 
@@ -115,6 +121,8 @@ They are 4.0 and 3.8 times PostgreSQL's peak. It once reached [588,000](peers.md
 - **`retry-storm`** was cut to 36 s to save time. Its backlog was gone 4.07, 2.67, 3.57, 2.77, 3.57 and 3.07 s after the stall, in the order of the rows.
 - **`long-holds`:** from the split to the rollover, the worst seconds were 78, 183 and 383 ms, against 1,860 in 0.7.0's first run. The collapse comes about 30 s after the rollover, and is not traced. The generator then lags too, by 35 to 47 ms at the run's p99.
   The new build's last two runs also left 405 and 129 reads unanswered. 0.7.0's last left 93, and 28 of the others' calls. Its second run met our limit of 300 s for a round, so it has no audit.
+- **`last-drop`** was cut to 40 s, so its budget runs out near second 19. **That second is worse than 0.7.0's in all three pairs,** also where the host took as much from both. The usual seconds follow the stolen time alike in both builds.
+  We found this after the product was frozen, and did not trace it. The windows of [credits](credits-for-callers.md) are our first guess, since calls that wait for claims may fill them.
 - **`faults`:** the freeze cost the hot workspace 31 ms against 138, and the others 15 against 256. The kill cost 23 against 98, and 26 against 101.
 
 These ran on three nodes, on the VM of `faults`. Their audits were complete and clean, and nothing was undecided.
