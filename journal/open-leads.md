@@ -30,6 +30,7 @@ The bugs that are certain are in the [known issues](../docs/known-issues.md). Wh
 ### Restores
 
 - After a backup of 0.6.0, an upgrade and a restore, a later refund gave other room than in the old cluster, in 3 of 1,500 random workspaces. Two of those had a take-back.
+- In seed 970002616 of `848f1a6ca`, a sliding window lacked logged work after a salvage. The command named the limit, and the amount was not traced. ([story](seeds-of-0.8.md#failures-that-stay))
 - A restored reserve may replay with the time of its first late report. ([story](promise-check-of-0.6.md))
 - The old cluster may still decide for a Java client that connected to the new one before its restore ended. ([story](lives.md))
 - A token whose revocation was not logged works again. ([story](bugs/restore-revives-revoked-tokens.md))
@@ -49,6 +50,7 @@ A seed repeats its run only on the build that found it. The first four ran with 
 
 - In seed 21607 of be33916d, the nodes' times were ten days apart after many leaps, and one node was lost. Such a step must last for 600 s, which is longer than the simulation waits. Whether it would then have ended was not tried.
 - In seed 21617 of be33916d, two of three running nodes had the same wrong time, so no repair was allowed. `status` advised setting their clocks, which the simulated operator does not do.
+- In seed 970001831 of 848f1a6ca, most clocks leapt by two days and were set back. The nodes refused, as they should, but `status` still said only to check the clocks.
 - In seed 8981 of 6a9e7859, a node came back on an old disk at a new address, and heard no node that had stayed in place. It stayed unready, and its log said what to do.
 - A model's checker twice saw an empty period with a final row and no `final` alert, where the limit was deleted or replaced near the period's end.
 - A reader's first pass of the feed got `too_old` after the clocks leapt by 100 minutes, though no row had expired. By reading, the leap ended the first hour that a new cursor is allowed.
@@ -84,7 +86,7 @@ A seed repeats its run only on the build that found it. The first four ran with 
 - The runs on 200 servers were made once each, before 0.6.0, and a day of their keys is extrapolated.
 - Nothing shows that a full disk gives up its expired keys on 0.6.0 or later. ([story](release-checks-of-0.6.md))
 - `BenchTest` failed twice on overloaded cores, and neither failure was traced.
-- The simulation fails a rare seed for two things that the manual allows: a node that ends because a stopped range's checkpoint has vanished, and a salvage that drops an open hold of a merged range. ([story](seeds-of-0.8.md#failures-that-stay))
+- About one seed in 750 fails, mostly for something that the manual allows and the simulation does not. Only 3,000 new seeds ran on the build of 0.8.0. ([story](seeds-of-0.8.md#failures-that-stay))
 - Seven simulated splits in ten are taken back within 4 s. ([story](changed-tests.md#the-audits-made-strict-again))
 - After a `vouch` for a range, simulated callers resend its `too_old` keys with a later date. So only `OldFolderTest` checks where the span of refused keys ends.
 - `RestoredCustomersTest` skips the `limit` of closed, empty rows, and the periods between a denied first call and the first work. ([story](restore-replay.md#measured))

@@ -239,6 +239,22 @@ These were traced too late for a change of the product or of an audit.
 | 961000401 of `c55854e69` | A node had missed a split, and was cut off just as it asked its peers which ranges count on it. None answered, and its own copy of the directory knew of no such range, so it was ready | The product's. `ReadinessTest.soDoesOneThatHearsNoPeerAtAll` is expected to fail. Demanding one answer would be simple, but by reading a node whose peers are all further away than the question's 900 ms would then never be ready |
 | 961000775 of `c55854e69` | A node's checkpoint was deleted while it was making a stopped range's last good state from it. It ended after 30 tries | The simulation's. [That exit is documented](../core/replication.md#when-code-throws), but it counts as a crash |
 | 970000156 of `848f1a6ca` | A hold was open in a backup, and its slice later merged into home. A salvage took home from a survivor and the slice from that backup, and the restore made the hold a lost key | The audit's and the manual's, which knew that rule only for splits. Home may have counted the hold's commit, so the drop is deliberate. The command counted it, and named the periods |
+| 970001013 of `848f1a6ca`, with `--lanes 0.4` | A member's hold of 3 was committed while an override cut its size to 0. A restore from the logs showed those 3 as overage, and the total was right | The audit's. The command named the period as undetermined, and ran with `--accept-guesses`. The audit excuses such a race with a change of a limit, but not with an override |
+| 970001831 of `848f1a6ca`, with `--lanes 0.4` | One of four nodes was lost, and two of the rest shared a host whose clocks leapt by two days and were set back. No time was agreed in 20 simulated minutes | The simulation's, since [nodes refuse such a step of most clocks](../core/cluster.md#time). But `status` only says to check the clocks, which were right by then. A restart was not tried |
+| 970002616 of `848f1a6ca` | After a salvage, a sliding window had 3,256 where the audit demanded the 4,589 of the logged lines. Home's copy was 80 s older than a surviving slice's | Probably the audit's. [The manual](../cli/restore.md) allows too little in that case, and the command named the limit. The difference was not traced key by key |
 
-The manual now names the merge. With the audit's excuse widened for a trial, the last seed passes, so the hold's commit got `too_old` and nothing counted twice.
+The manual now names the merge. With the audit's excuse widened for a trial, seed 970000156 passes, so the hold's commit got `too_old` and nothing counted twice.
 That excuse was wider than the rule, and was not kept. An exact one needs the instants at which homes absorbed their slices.
+
+## The counts for the release
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `037248134` | At least 637 begun, from 960,000,000 | 2, both fixed |
+| `c55854e69` | At least 775 begun, from 961,000,000 | 3, of which one is fixed |
+| `848f1a6ca`, the frozen build | 200, from 1, in CI | None |
+| `848f1a6ca` | 2,000, from 970,000,000 and 970,002,000 | 2 |
+| `848f1a6ca` | 1,000, from 970,001,000, with `--lanes 0.4` | 2 |
+
+**So the frozen build has run 3,000 new seeds and not the 20,000 that a release should have, and four of them fail.** Three are in restores, and in each the command had named the period as unsure or undetermined. None showed a wrong answer of a running cluster.
+A seed took about 7 s of a core on a crowded machine, so 20,000 need over an hour of 32 cores.
