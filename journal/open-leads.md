@@ -86,7 +86,7 @@ A seed repeats its run only on the build that found it. The first four ran with 
 - The runs on 200 servers were made once each, before 0.6.0, and a day of their keys is extrapolated.
 - Nothing shows that a full disk gives up its expired keys on 0.6.0 or later. ([story](release-checks-of-0.6.md))
 - `BenchTest` failed twice on overloaded cores, and neither failure was traced.
-- About one seed in 750 fails, mostly for something that the manual allows and the simulation does not. Only 3,000 new seeds ran on the build of 0.8.0. ([story](seeds-of-0.8.md#failures-that-stay))
+- About one seed in 1,000 fails, mostly for something that the manual allows and the simulation does not. Only 4,000 new seeds ran on the build of 0.8.0. ([story](seeds-of-0.8.md#failures-that-stay))
 - Seven simulated splits in ten are taken back within 4 s. ([story](changed-tests.md#the-audits-made-strict-again))
 - After a `vouch` for a range, simulated callers resend its `too_old` keys with a later date. So only `OldFolderTest` checks where the span of refused keys ends.
 - `RestoredCustomersTest` skips the `limit` of closed, empty rows, and the periods between a denied first call and the first work. ([story](restore-replay.md#measured))

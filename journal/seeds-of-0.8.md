@@ -253,8 +253,8 @@ That excuse was wider than the rule, and was not kept. An exact one needs the in
 | `037248134` | At least 637 begun, from 960,000,000 | 2, both fixed |
 | `c55854e69` | At least 775 begun, from 961,000,000 | 3, of which one is fixed |
 | `848f1a6ca`, the frozen build | 200, from 1, in CI | None |
-| `848f1a6ca` | 2,000, from 970,000,000 and 970,002,000 | 2 |
+| `848f1a6ca` | 3,000, from 970,000,000, 970,002,000 and 970,003,000 | 2 |
 | `848f1a6ca` | 1,000, from 970,001,000, with `--lanes 0.4` | 2 |
 
-**So the frozen build has run 3,000 new seeds and not the 20,000 that a release should have, and four of them fail.** Three are in restores, and in each the command had named the period as unsure or undetermined. None showed a wrong answer of a running cluster.
+**So the frozen build has run 4,000 new seeds and not the 20,000 that a release should have, and four of them fail.** Three are in restores, and in each the command had named the period as unsure or undetermined. None showed a wrong answer of a running cluster.
 A seed took about 7 s of a core on a crowded machine, so 20,000 need over an hour of 32 cores.
