@@ -115,7 +115,7 @@ public record Http(HttpClient client, String url, List<String> headers) {
     }
   }
 
-  /** Resends as the contract tells callers to. */
+  /** Resends as the manual tells callers to. */
   public Response send(String method, String path, String body) {
     byte[] bytes = body.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
     Response response = resend(method, path, bytes);

@@ -21,7 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Shows that the judge accepts what the contract allows, and names each promise that is broken. */
+/** Shows that the judge accepts what the promises allow, and names each one that is broken. */
 class HistoryTest {
   private static final long START_MS = 1_800_000_000_000L;
   private static final LimitSpec SPEC = LimitSpec.of("tokens", PeriodKind.LIFETIME);
