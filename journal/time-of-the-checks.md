@@ -36,3 +36,8 @@ To find them, each client's tests ran while their processes were paused at rando
 - The Java client's tests passed three times under pauses of up to 0.8 s. The tests of real nodes were not run under pauses.
 
 On a kernel with `sched_autogroup_enabled`, `nice` and the idle class count only within one session. A hunt in the idle class took 12 of the 32 cores from the checks.
+
+## The planted bugs that CI leaves out
+
+All 79 ran on 62a3bcc3f, with the search cut to 120 seeds where `./tallyhall hunt` allows 20,000. Their tests caught 20, and the simulation caught 58, the last at seed 85. **`move-needs-three-of-four` was missed by those 120 seeds.** It was not searched further.
+The 20 bugs that CI now gives to a test were not searched for in the simulation on this build, nor were the others marked `--test`.
