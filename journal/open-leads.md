@@ -45,7 +45,7 @@ The bugs that are certain are in the [known issues](../docs/known-issues.md). Wh
 
 ## Stalls
 
-- On crowded cores, the drills `roll`, `hot`, `grow` and `split` fail their checks of even load. There 0.7.0 did even out in `grow`, and left under a third as many calls undecided in `split`. ([story](release-checks-of-0.8.md#drills))
+- On crowded cores, the drills `roll` and `split` fail their checks of even load, and 0.7.0 left under a third as many calls undecided in `split`. Both pass on an idle machine. ([story](release-checks-of-0.8.md#drills))
 A seed repeats its run only on the build that found it. The first four ran with `--lanes 0.4`.
 
 - In seed 21607 of be33916d, the nodes' times were ten days apart after many leaps, and one node was lost. Such a step must last for 600 s, which is longer than the simulation waits. Whether it would then have ended was not tried.

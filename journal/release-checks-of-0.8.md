@@ -52,6 +52,16 @@ No drill's audit found a violation or a wrong denial. These ran at `848f1a6ca` a
 None of these failures is traced. In `grow` and `split` the busiest threads mostly waited for a core, and nodes are [placed by their measured price](../core/placement.md), so uneven load may be right there.
 `split` cost 76 and 78 µs of CPU for a decision, against 70 on 0.7.0, and its split now takes 10 to 12 s. That may explain its backlog.
 
+Those four then ran once more on an otherwise idle machine, with the same options. `split` had all 32 cores, and `grow` had 18 while `hot` and `roll` took turns on the other 14. Every audit was clean.
+
+| Drill | Result |
+|---|---|
+| `split`, `roll` | Passed, with nothing undecided |
+| `hot` | **Failed.** Five seconds after it had turned hot, a workspace had six ranges on only two leaders |
+| `grow` | **Failed.** After 60 s, twelve nodes led from 337 to 2,727 requests a second, around a mean of 2,134 |
+
+So crowding does not explain `grow`. Our guess is that a nearly idle node seems dear, and keeps that price for want of load. We did not trace it.
+
 Earlier runs, at `bcb81dee3` and `c55854e69`, had a quarter of the rates or less, and loads of up to 120. At a quarter, six drills failed, since their steps outlasted their load or calls stayed undecided.
 With a tenth of the rates and twice the time, `roll` and `failover` passed, `disks` left 16 reads unanswered, and `grow` was never even. At a twentieth, `directory` passed, and so did `idle` with 30 nodes.
 
@@ -88,7 +98,7 @@ Two Python clients called one nearly idle cluster side by side, each with 200 ch
 
 ## Not done
 
-- No drill ran on a quiet machine. `idle` did not run with its 100 nodes, nor at `848f1a6ca`.
+- `idle` did not run with its 100 nodes, nor at `848f1a6ca`.
 - The cases of the known issues, and the trials under [What else was tried](#what-else-was-tried), were not repeated at `848f1a6ca`.
 - Stopped replicas during merges, and the fixes of alerts in an outage, were not tried on real processes here.
 - A certificate was renewed before its end, and never after it. The Python and TypeScript clients did not call during the renewal.
