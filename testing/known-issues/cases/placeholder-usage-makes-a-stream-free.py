@@ -1,0 +1,118 @@
+"""A stream must stop when the money runs out, and a hang-up must be billed for its prompt and what was read.
+
+The model server puts a usage of zeros in every chunk, and the true one in the last. The customer's
+money pays for the prompt of 1,000 tokens and for 1,000 of output. They read up to 5,000 words of four
+bytes, and hang up before the end. Right is a stream that is stopped by 1,100 words, and a bill for the
+prompt and those words. CONTROL=1 has `"usage": null` in place of the zeros.
+It needs Node.js and npm.
+"""
+
+import os
+import shutil
+import subprocess
+
+from harness import PORT, SCRATCH, URL, eventually, program, put, require, usage, verdict
+from operator_kit import found
+
+COMMON = r"""
+import { createServer } from "node:http";
+import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+import { OpenAI } from "openai";
+import { Client, PriceList, meterAiSdk, meterOpenAi } from "tallyhall";
+
+const CONTROL = process.env.CONTROL === "1";
+const baseURL = `http://127.0.0.1:${process.env.MODEL_PORT}`;
+const openai = new OpenAI({ baseURL, apiKey: "none" });
+const tallyhall = new Client(process.env.NODE_URL);
+const large = { input_tokens: 2_000_000, cached_tokens: 500_000, output_tokens: 8_000_000 };
+const prices = new PriceList("money", "v1", { large }).of("large");
+const growBy = { output_tokens: 500 };
+const scope = (input_tokens, work) =>
+  tallyhall.withStreamReservation("acme", { input_tokens, ...growBy }, { prices, growBy }, work);
+const says = (delta, finish_reason = null) => ({ choices: [{ index: 0, delta, finish_reason }] });
+const tokens = (prompt_tokens, completion_tokens, more) => ({
+  usage: { prompt_tokens, completion_tokens, total_tokens: prompt_tokens + completion_tokens, ...more },
+});
+const chat = (messages, input) =>
+  scope(input, async (hold) => {
+    const options = { stream: true, stream_options: { include_usage: true } };
+    const stream = await openai.chat.completions.create({ model: "large", messages, ...options });
+    return meterOpenAi(hold, stream, messages);
+  });
+
+function model(reply) {
+  createServer(async (request, response) => {
+    const body = JSON.parse(await text(request));
+    response.writeHead(200, { "content-type": "text/event-stream" });
+    const event = (fields) => response.write(`data: ${JSON.stringify(fields)}\n\n`);
+    const head = { id: "c", object: "chat.completion.chunk", created: 1, model: "large" };
+    await reply({ send: (...parts) => event(Object.assign({ ...head }, ...parts)), event, body });
+    response.end("data: [DONE]\n\n");
+  }).listen(process.env.MODEL_PORT, "127.0.0.1");
+}
+"""
+
+
+def run(folder, *command, **environment):
+    environment = {**os.environ, **environment}
+    done = subprocess.run(
+        command, cwd=folder, env=environment, capture_output=True, text=True, timeout=100
+    )
+    require(done.returncode == 0, f"{command} failed: {done.stdout[-800:]} {done.stderr[-1500:]}")
+    return done.stdout.strip()
+
+
+def run_caller(source):
+    """With the checkout's TypeScript client, and the SDKs that its tests pin."""
+    npm, client, app = program("npm", "Node.js"), SCRATCH / "client", SCRATCH / "app"
+    built = shutil.ignore_patterns("node_modules", "dist")
+    shutil.copytree("clients/typescript", client, ignore=built)
+    shutil.copytree("clients/conformance/drivers", app, ignore=built)
+    for folder in (client, app):
+        run(folder, npm, "ci", "--prefer-offline", "--no-audit", "--no-fund")
+    run(client, npm, "run", "build")
+    (app / "node_modules/tallyhall").symlink_to(client)
+    (app / "main.js").write_text(COMMON + source + "\nprocess.exit(0);")
+    return run(app, "node", "main.js", NODE_URL=URL, MODEL_PORT=str(PORT + 20))
+
+
+def customer(money=10**9):
+    found([0])
+    for name in ("input_tokens", "cached_tokens", "output_tokens"):
+        put("acme", 10**12, name=name)
+    put("acme", money, name="money")
+
+
+def bill():
+    """Input, cached and output tokens, and money, once nothing is held."""
+    require(eventually(lambda: not usage("acme", "money")["held"], 20), "the hold did not end")
+    rows = [usage("acme", n) for n in ("input_tokens", "cached_tokens", "output_tokens", "money")]
+    return tuple(row["used"] + row["overage"] for row in rows)
+
+
+customer(money=10_000)
+read = int(
+    run_caller(r"""
+model(({ send }) => {
+  for (let n = 0; n < 5_010; n++) send(says({ content: "word" }), CONTROL ? { usage: null } : tokens(0, 0));
+  send(says({}, "stop"), tokens(1_000, 5_010));
+});
+let read = 0;
+try {
+  for await (const _ of await chat([{ role: "user", content: "text".repeat(1_000) }], 1_000)) {
+    if (++read === 5_000) break;
+  }
+} catch (error) {
+  if (error.name !== "RefusedError") throw error;
+}
+await tallyhall.close();
+console.log(String(read));
+""")
+)
+
+billed = bill()
+verdict(
+    f"{read} words were read on money for 1000; billed {billed[0]} input and {billed[2]} output tokens, at {billed[3]}",
+    read > 1100 or billed[0] < 900 or billed[2] < 0.9 * read,
+)
