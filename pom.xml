@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tallyhall</groupId>
   <artifactId>tallyhall</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <packaging>pom</packaging>
   <description>Exactly-once usage limits on escrow counters</description>
   <licenses>

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tallyhall
-  version: 0.8.0
+  version: 0.9.0
   license: { name: Apache-2.0, identifier: Apache-2.0 }
   description: |
     Checks, charges and reserves usage against limits, exactly once. Any node accepts any request.

@@ -62,7 +62,7 @@ def changes(it, plan=0):
 
 def finish_upgrade():
     nodes.start(2)
-    require(eventually(lambda: any("format 8" in line for line in nodes.log(0)), 60), "no upgrade")
+    require(eventually(lambda: any("format 9" in line for line in nodes.log(0)), 60), "no upgrade")
 
 
 time.sleep(2)
@@ -84,7 +84,7 @@ stuck = {
     for it, got in zip(customers, reads, strict=True)
     if got != "ok"
 }
-print(next(line for line in nodes.log(0) if "format 8" in line))
+print(next(line for line in nodes.log(0) if "format 9" in line))
 verdict(
     f"{len(stuck)} of 32 workspaces gave no usage for 20 s; their changes are due since {stuck}",
     stuck,

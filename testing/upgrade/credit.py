@@ -48,7 +48,7 @@ def final_bills(customer: Customer) -> set[tuple[str, int, int]]:
 
 
 def format_has_risen() -> bool:
-    return all(any("Every node reads format 8" in line for line in log(slot)) for slot in SLOTS)
+    return all(any("Every node reads format 9" in line for line in log(slot)) for slot in SLOTS)
 
 
 def faults_of(customer: Customer, work: int) -> list[str]:

@@ -9,7 +9,7 @@
     <dependency>
       <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-client</artifactId>
-      <version>0.8.0</version>
+      <version>0.9.0</version>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

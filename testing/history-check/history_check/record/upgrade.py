@@ -17,7 +17,7 @@ from .old_clients import OldClient, commands
 
 # A node with so little heap writes a checkpoint within seconds, which the other release must read.
 _SMALL_HEAP = "TALLYHALL_JAVA_OPTS=-Xmx128m"
-_NEW_FORMAT = "Every node reads format 8"
+_NEW_FORMAT = "Every node reads format 9"
 _MERGE_SOON = f"--merge-after-seconds={MERGE_AFTER_SECONDS}"
 
 

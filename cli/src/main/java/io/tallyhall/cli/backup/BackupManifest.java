@@ -44,7 +44,7 @@ record BackupManifest(
     @Nullable TokensAge tokensAge,
     @Nullable Webhook webhook,
     @Nullable Long provedAtMs) {
-  static final int FORMAT = 7;
+  static final int FORMAT = 8;
 
   /**
    * @param settingsVersion of the shared settings that had the tokens

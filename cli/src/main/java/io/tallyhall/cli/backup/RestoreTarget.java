@@ -200,9 +200,9 @@ final class RestoreTarget {
     Position next = Position.MIN;
     do {
       Sent sent = send(step, next, List.of());
-      if (sent.reply().format() < ClusterFormat.RELEASE_0_8) {
+      if (sent.reply().format() < ClusterFormat.NEWEST) {
         throw new IOException(
-            "nothing was changed; the new cluster must run release 0.8.0 or later");
+            "nothing was changed; the new cluster must run release 0.9.0 or later");
       }
       finished |= sent.reply().finished();
       leastMs = Math.min(leastMs, sent.reply().timeMs());

@@ -209,9 +209,9 @@ class BackupTest {
     backUp();
     assertThatThrownBy(() -> Backup.take(newCluster(), folder, SLOWLY, source.random, _ -> {}))
         .hasMessageContaining("another cluster");
-    PieceFile.write(folder, "backup", "{\"format\":8}".getBytes(UTF_8));
+    PieceFile.write(folder, "backup", "{\"format\":9}".getBytes(UTF_8));
     assertThatThrownBy(() -> Restore.check(source, folder, _ -> {}))
-        .hasMessageContaining("format 8");
+        .hasMessageContaining("format 9");
     folder.rename("backup", "thesis");
     assertThatThrownBy(this::backUp).hasMessageContaining("holds thesis");
   }

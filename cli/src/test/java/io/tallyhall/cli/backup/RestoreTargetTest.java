@@ -202,7 +202,7 @@ class RestoreTargetTest {
                     : reply);
 
     assertThatThrownBy(() -> Restore.run(earlier, rig.folder, _ -> {}))
-        .hasMessageContaining("must run release 0.8.0");
+        .hasMessageContaining("must run release 0.9.0");
     assertThat(copy.ask(new Request.ListLimits("acme")).status()).isEqualTo(Status.NOT_FOUND);
   }
 

@@ -18,11 +18,11 @@ class UpgradeTest {
 
   @Test
   void aNewClusterUsesTheNewestFormat() {
-    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == 8);
+    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == 9);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 6})
+  @ValueSource(ints = {5, 6, 8})
   void aClusterOfAnOlderReleaseGoesOnOnceItsNodesAreAllStartedOnThisOne(int earlier) {
     TestCluster old = new TestCluster(1).plan(3);
     old.nodes.forEach(node -> node.format = earlier);
@@ -38,7 +38,7 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 6})
+  @ValueSource(ints = {5, 6, 8})
   void aNodeDoesNotJoinThoseOfAnOlderReleaseAndCanGoBack(int earlier) {
     TestCluster old = new TestCluster(1).plan(3);
     old.nodes.forEach(node -> node.format = earlier);

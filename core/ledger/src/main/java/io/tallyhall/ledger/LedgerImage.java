@@ -21,8 +21,11 @@ import java.util.function.Consumer;
 
 /** A ledger at one instant, for checkpoints and snapshots. Any one thread may encode it, once. */
 public final class LedgerImage {
+  /** Of a ledger that {@link LedgerState#usesFormat9}. */
+  private static final int FORMAT = 7;
+
   /** Of a ledger that {@link LedgerState#usesFormat8}. */
-  private static final int FORMAT = 6;
+  private static final int FORMAT_WITH_RECEIPTS = 6;
 
   /** Of a ledger that {@link LedgerState#usesFormat7}. */
   private static final int FORMAT_WITH_WALLETS = 5;
@@ -55,8 +58,10 @@ public final class LedgerImage {
   }
 
   private static int formatOf(LedgerState ledger) {
-    if (ledger.usesFormat8()) {
+    if (ledger.usesFormat9()) {
       return FORMAT;
+    } else if (ledger.usesFormat8()) {
+      return FORMAT_WITH_RECEIPTS;
     } else if (ledger.usesFormat7()) {
       return FORMAT_WITH_WALLETS;
     } else if (ledger.usesFormat6()) {
@@ -97,8 +102,11 @@ public final class LedgerImage {
     if (format >= FORMAT_WITH_WALLETS) {
       ledger.enterFormat7();
     }
-    if (format == FORMAT) {
+    if (format >= FORMAT_WITH_RECEIPTS) {
       ledger.enterFormat8();
+    }
+    if (format == FORMAT) {
+      ledger.enterFormat9();
     }
     if (head.remaining() > 0) {
       ledger.setRestoreState(ledger.restoreState().joined(RestoreState.read(head)));

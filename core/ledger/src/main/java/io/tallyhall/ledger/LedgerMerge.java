@@ -54,7 +54,7 @@ public final class LedgerMerge {
       throw new AssertionError("a range was sealed while claims were pending");
     }
     right.state().advanceTo(left.state().timeMs());
-    right.beginEntry(left.state().usesFormat8() ? 8 : left.state().usesFormat7() ? 7 : 6, 0);
+    right.beginEntry(Math.max(left.state().format(), 6), 0);
     for (Account home : homes) {
       right.apply(new Command.Adopt(home.first(), home.name(), home.limitSet()));
       Account holder = right.state().accounts().get(home.slot(), home.rank());

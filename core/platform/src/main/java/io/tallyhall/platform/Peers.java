@@ -54,6 +54,11 @@ public interface Peers {
     return allReadFormat7();
   }
 
+  /** Likewise for release 0.9.0. */
+  default boolean allReadFormat9() {
+    return allReadFormat8();
+  }
+
   /**
    * Whether other nodes have confirmed that a group of which this is the only voter has no more.
    */

@@ -81,7 +81,7 @@ class CircularWaitsTest {
   @MethodSource("seeds")
   void alsoWhereFewHoldsMayEndAtOnce(int seed) {
     var random = new SplittableRandom(seed);
-    rig = new Rig(8, 1 << random.nextInt(3));
+    rig = new Rig(9, 1 << random.nextInt(3));
     start(random, true);
     for (int step = 0; step < 2 * STEPS; step++) {
       takeStep(random, step);

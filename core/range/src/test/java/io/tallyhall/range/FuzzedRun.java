@@ -71,7 +71,7 @@ final class FuzzedRun {
             List.of(this::callsAtOnce));
     // Entries of format 7 keep its faults with extreme amounts.
     rig.clusterFormat = !calls.hasExtremes() && dice.chance(30) ? 7 : rig.clusterFormat;
-    if (rig.clusterFormat == 8) {
+    if (rig.clusterFormat >= 8) {
       calls.enterFormat8();
     }
     IntStream.range(0, 3).forEach(_ -> decide(calls.putPlan()));
@@ -179,8 +179,8 @@ final class FuzzedRun {
   }
 
   private void upgrade() {
-    tell("the cluster is in format 8");
-    rig.clusterFormat = 8;
+    tell("the cluster is in format 9");
+    rig.clusterFormat = 9;
     calls.enterFormat8();
   }
 

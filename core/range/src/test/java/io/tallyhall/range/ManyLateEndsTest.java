@@ -15,7 +15,7 @@ class ManyLateEndsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4})
   void laterEndsDoNotKeepOutTheOnesThatTheyWaitFor(int expiringAtOnce) {
-    var rig = new Rig(8, expiringAtOnce);
+    var rig = new Rig(9, expiringAtOnce);
     rig.put("tokens", 0);
     rig.split(2);
     rig.settle();

@@ -196,7 +196,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   private int rangesMade;
 
   Rig() {
-    this(8);
+    this(9);
   }
 
   Rig(int format) {
@@ -229,7 +229,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   static Rig withLimit(long size, int ways) {
-    return withLimit(size, ways, 8);
+    return withLimit(size, ways, 9);
   }
 
   static Rig withLimit(long size, int ways, int clusterFormat) {

@@ -35,7 +35,7 @@ final class FormatEvidence {
 
   void note(LedgerState image) {
     if (image.timeMs() != 0) {
-      format = image.usesFormat8() ? 8 : image.usesFormat7() ? 7 : image.usesFormat6() ? 6 : 5;
+      format = image.format();
       imageMs = image.timeMs();
     }
   }

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /** The old cluster's format at each instant, which chose the rules for each call. */
 final class Formats {
-  static final int NEWEST = 8;
+  static final int NEWEST = 9;
 
   /** For a bill or an id that depends on an upgrade which may have followed the backup. */
   static final String LACKING =

@@ -8,6 +8,7 @@ import io.tallyhall.ledger.state.LedgerState;
 public final class Editions {
   private static final Rulebook TODAY = new Rulebook(new Format6Credit());
   private static final Rulebook EARLY_ENTRIES = new EarlyEntryRules();
+  private static final Rulebook FORMAT_8 = new Format8Rules();
   private static final Rulebook FORMAT_7 = new Format7Rules();
   private static final Rulebook FORMAT_6 = new Format6Rules();
   private static final Rulebook FORMAT_5 = new Format5Rules();
@@ -16,8 +17,10 @@ public final class Editions {
   private Editions() {}
 
   public static Edition of(LedgerState ledger) {
-    if (ledger.usesFormat8()) {
+    if (ledger.usesFormat9()) {
       return ledger.entryVersion() >= 5 ? TODAY : EARLY_ENTRIES;
+    } else if (ledger.usesFormat8()) {
+      return FORMAT_8;
     } else if (ledger.usesFormat7()) {
       return FORMAT_7;
     } else if (ledger.usesFormat6()) {

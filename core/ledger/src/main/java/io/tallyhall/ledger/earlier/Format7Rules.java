@@ -12,7 +12,7 @@ import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.ledger.subjects.SubjectRow;
 
 /** Cluster format 7, of release 0.7. Its other differences are where the rules ask for format 8. */
-class Format7Rules extends EarlyEntryRules {
+class Format7Rules extends Format8Rules {
   @Override
   public PastChange pastOf(Request request, Answer answer) {
     return request instanceof Request.Grant && answer instanceof Answer.Granted

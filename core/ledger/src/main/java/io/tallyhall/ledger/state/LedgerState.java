@@ -47,6 +47,7 @@ public final class LedgerState {
 
   private boolean usesFormat7;
   private boolean usesFormat8;
+  private boolean usesFormat9;
 
   /** Of the entry that is being applied, so no image has it. */
   private int entryVersion;
@@ -230,6 +231,9 @@ public final class LedgerState {
     if (version >= 8) {
       enterFormat8();
     }
+    if (version >= 9) {
+      enterFormat9();
+    }
   }
 
   public void renewAllowances(boolean inForce) {
@@ -245,6 +249,10 @@ public final class LedgerState {
   /** For a workspace's changes and its wallets' events. */
   public Allowance changeAllowance() {
     return changeAllowance;
+  }
+
+  public void enterFormat9() {
+    usesFormat9 = true;
   }
 
   public void enterFormat8() {
@@ -271,6 +279,16 @@ public final class LedgerState {
   /** The same as {@link #usesFormat7}, for version 8. */
   public boolean usesFormat8() {
     return usesFormat8;
+  }
+
+  /** Likewise for version 9. */
+  public boolean usesFormat9() {
+    return usesFormat9;
+  }
+
+  /** The cluster format that it has reached, where 5 stands for any before 6. */
+  public int format() {
+    return usesFormat9 ? 9 : usesFormat8 ? 8 : usesFormat7 ? 7 : usesFormat6() ? 6 : 5;
   }
 
   public long generation() {
@@ -328,6 +346,7 @@ public final class LedgerState {
       upper.restoreState = restoreState;
       upper.usesFormat7 = usesFormat7;
       upper.usesFormat8 = usesFormat8;
+      upper.usesFormat9 = usesFormat9;
       upper.extend(child, upgraded, next);
       made.add(upper);
       bounds = new Bounds(bounds.first(), child.first().previous());

@@ -26,8 +26,11 @@ public final class ClusterFormat {
   /** Likewise for release 0.8.0. */
   public static final int RELEASE_0_8 = 8;
 
+  /** Likewise for release 0.9.0. */
+  public static final int RELEASE_0_9 = 9;
+
   /** The newest version that this release reads. */
-  public static final int NEWEST = RELEASE_0_8;
+  public static final int NEWEST = RELEASE_0_9;
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterFormat.class);
   private static final int MAX_REFUSED = 4_096;

@@ -47,6 +47,11 @@ public interface LeaderContext {
     return clusterFormat() >= StepBatch.FORMAT_8;
   }
 
+  /** Likewise for release 0.9.0. */
+  default boolean usesFormat9() {
+    return clusterFormat() >= StepBatch.FORMAT_9;
+  }
+
   /** It stays through a move of the whole cluster. */
   long clusterId();
 
