@@ -72,6 +72,11 @@ final class ChangeColumns implements CsvColumns {
 
   @Override
   public boolean isAmount(String name, List<String> header) {
+    return limits.isAmount(name, header) || name.equals("amount");
+  }
+
+  @Override
+  public boolean mayFollowAnAmount(String name, List<String> header) {
     return List.of("limit", "amount").contains(name);
   }
 

@@ -28,6 +28,11 @@ interface CsvColumns {
 
   boolean isAmount(String name, List<String> header);
 
+  /** Whether three digits in that column are no sign that the amount before was split. */
+  default boolean mayFollowAnAmount(String name, List<String> header) {
+    return isAmount(name, header);
+  }
+
   /** Tells data from a title, by the cells that are filled. */
   boolean looksLikeRow(List<String> cells);
 }

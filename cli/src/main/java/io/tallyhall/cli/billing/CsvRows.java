@@ -197,10 +197,13 @@ final class CsvRows {
     String joined = cells.get(next - 1) + "," + cells.get(next);
     boolean optional =
         !header.columns().required().contains(column(next))
-            && !header.columns().isAmount(column(next), header.names());
+            && !header.columns().mayFollowAnAmount(column(next), header.names());
     if (joined.matches("[1-9]\\d{0,2},\\d{3}(\\.\\d+)?")
         && (optional || cells.size() > header.names().size() || cells.get(next).startsWith("0"))) {
-      throw LimitRow.bad(column(next - 1), joined, "was split at its comma; write digits only");
+      throw LimitRow.bad(
+          column(next - 1),
+          joined,
+          "was split at its comma; write digits only, or quote two that are meant apart");
     }
   }
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The columns of a table of limits. */
 final class LimitColumns implements CsvColumns {
+  private static final Set<String> AMOUNTS = Set.of("limit", "every", "rollover", "alert_below");
   private static final Set<String> FREE_TEXT = Set.of("workspace", "name", "meter", "time_zone");
 
   @Override
@@ -43,7 +44,12 @@ final class LimitColumns implements CsvColumns {
 
   @Override
   public boolean isAmount(String name, List<String> header) {
-    return name.equals("limit");
+    return AMOUNTS.contains(name);
+  }
+
+  @Override
+  public boolean mayFollowAnAmount(String name, List<String> header) {
+    return name.equals("limit") || header.equals(LimitRow.DEFINITION);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.tallyhall.cli.billing;
 
+import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
+import static java.time.format.DateTimeFormatter.ISO_OFFSET_DATE_TIME;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.Field;
 import io.tallyhall.api.InvalidRequestException;
@@ -11,8 +14,6 @@ import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import java.time.DateTimeException;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -21,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param place where in its file, such as "line 7"
  * @param replace whether it may change the meter, period, zone or anchor of an existing limit
+ * @param anchorWithoutZone the anchor of a row that names no zone, as it was written
  */
 public record LimitRow(
     String place,
@@ -41,7 +42,8 @@ public record LimitRow(
     long limit,
     LimitSpec spec,
     boolean replace,
-    Omitted omitted) {
+    Omitted omitted,
+    @Nullable WrittenTime anchorWithoutZone) {
   static final List<String> REQUIRED = List.of("workspace", "name", "limit", "period");
 
   /** The fields that define a limit. */
@@ -76,7 +78,7 @@ public record LimitRow(
   /** One that gives every field. */
   public LimitRow(
       String place, String workspace, String name, long limit, LimitSpec spec, boolean replace) {
-    this(place, workspace, name, limit, spec, replace, Omitted.NONE);
+    this(place, workspace, name, limit, spec, replace, Omitted.NONE, null);
   }
 
   /**
@@ -94,8 +96,10 @@ public record LimitRow(
     String meter = field.apply("meter").isEmpty() ? name : field.apply("meter");
     PeriodKind kind = parsePeriod(field.apply("period"));
     long limit = WrittenAmount.parse("limit", field.apply("limit"), thousands);
+    String zone = field.apply("time_zone");
+    String anchor = unlessNone(field.apply("anchor"));
     LimitSpec spec =
-        spec(meter, kind, field.apply("time_zone"), unlessNone(field.apply("anchor")))
+        spec(meter, kind, zone, anchor)
             .withPer(per(field.apply("per")))
             .withEvery(
                 field.apply("every").isEmpty()
@@ -118,7 +122,8 @@ public record LimitRow(
             ? spec
             : spec.withAlertBelow(WrittenAmount.parse("alert_below", below, thousands)),
         flag("replace", field.apply("replace")),
-        Omitted.where(each -> field.apply(each.toString()).isEmpty()));
+        Omitted.where(each -> field.apply(each.toString()).isEmpty()),
+        zone.isEmpty() && !anchor.isEmpty() ? WrittenTime.parse("anchor", anchor) : null);
   }
 
   /** An export in CSV puts an apostrophe before that word in every column. */
@@ -131,16 +136,29 @@ public record LimitRow(
     return value.isBoolean() ? FLAGS.contains(field) : value.isArray() && field.equals("alert_at");
   }
 
-  /** As a row of a JSON file. */
-  public Map<String, Object> toFields() {
+  /** Whether only the cluster can tell in which zone its anchor is meant. */
+  public boolean needsAZone() {
+    return anchorWithoutZone != null && anchorWithoutZone.offset() == null;
+  }
+
+  /**
+   * As a row of a JSON file, or the body of a PUT.
+   *
+   * @param zone for a row that {@link #needsAZone}; without it, the anchor stays local
+   */
+  public Map<String, Object> toFields(@Nullable ZoneId zone) {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("workspace", workspace);
     fields.put("name", name);
     fields.putAll(new PlanLimit(name, spec, limit).toFields());
-    // An anchor has been read in some zone already.
-    Omitted leftOut = spec.anchorMs() == null ? omitted : omitted.but(Field.TIME_ZONE);
+    if (anchorWithoutZone != null) {
+      OffsetDateTime start = anchorWithoutZone.in(zone == null ? ZoneOffset.UTC : zone, "anchor");
+      var format = zone == null && needsAZone() ? ISO_LOCAL_DATE_TIME : ISO_OFFSET_DATE_TIME;
+      fields.put("anchor", format.format(start));
+      fields.remove("time_zone");
+    }
     for (Field each : OPTIONS) {
-      if (leftOut.has(each)) {
+      if (omitted.has(each)) {
         fields.remove(each.toString(), each.off());
       } else {
         fields.putIfAbsent(each.toString(), each.off());
@@ -162,7 +180,7 @@ public record LimitRow(
 
   /** This row, allowed to replace a limit. */
   public LimitRow replacing() {
-    return new LimitRow(place, workspace, name, limit, spec, true, omitted);
+    return new LimitRow(place, workspace, name, limit, spec, true, omitted, anchorWithoutZone);
   }
 
   public static PeriodKind parsePeriod(String text) {
@@ -227,22 +245,7 @@ public record LimitRow(
     if (anchor.isEmpty()) {
       return calendar;
     }
-    WrittenTime written = WrittenTime.parse("anchor", anchor);
-    LocalDateTime local =
-        written.date().atTime(Objects.requireNonNullElse(written.time(), LocalTime.MIDNIGHT));
-    ZoneOffset offset = written.offset();
-    if (offset == null) {
-      List<ZoneOffset> valid = zoneId.getRules().getValidOffsets(local);
-      if (valid.isEmpty()) {
-        // Moving it past the gap would start every period an hour late.
-        throw bad(
-            "anchor",
-            anchor,
-            "is skipped by the clocks in " + zone + "; give another period's start");
-      }
-      offset = valid.getFirst();
-    }
-    OffsetDateTime start = local.atOffset(offset);
+    OffsetDateTime start = WrittenTime.parse("anchor", anchor).in(zoneId, "anchor");
     return new LimitSpec(
         meter,
         period,
@@ -251,7 +254,7 @@ public record LimitRow(
   }
 
   /** Checked here, so that a misspelt zone stops an import before it has changed anything. */
-  private static ZoneId knownZone(String name) {
+  public static ZoneId knownZone(String name) {
     try {
       return ZoneId.of(name);
     } catch (DateTimeException e) {

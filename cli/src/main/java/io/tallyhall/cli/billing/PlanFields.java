@@ -1,22 +1,17 @@
 package io.tallyhall.cli.billing;
 
 import static io.tallyhall.cli.billing.LogFile.given;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.ChangeTerms;
-import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Omitted;
-import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,10 +20,8 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads plans and a workspace's settings from text, for the log of changes and the command line.
- */
-public final class PlanFields {
+/** Reads plans and a workspace's settings from the log of changes. */
+final class PlanFields {
   /** Those whose values are JSON. */
   static final Set<String> NESTED = Set.of("limits");
 
@@ -37,14 +30,6 @@ public final class PlanFields {
       Set.of("put_plan", "delete_plan", "apply_plan", "put_workspace", "delete_workspace");
 
   private PlanFields() {}
-
-  /** A date or time without an offset is in that zone, or in UTC if it is empty. */
-  public static OffsetDateTime anchor(String text, String zone) {
-    LimitSpec spec = LimitRow.spec("any", PeriodKind.MONTH, zone, text);
-    return Instant.ofEpochMilli(requireNonNull(spec.anchorMs()))
-        .atZone(ZoneId.of(spec.timeZone()))
-        .toOffsetDateTime();
-  }
 
   static PlanChange planChange(String op, Map<String, String> fields, @Nullable Long ifVersion) {
     String name = given(fields, "name");
@@ -86,7 +71,10 @@ public final class PlanFields {
     var edit =
         new WorkspaceEdit(
             optional(fields, "plan"),
-            anchor == null ? null : WorkspaceEdit.Anchor.of(anchor(anchor, "")),
+            anchor == null
+                ? null
+                : WorkspaceEdit.Anchor.of(
+                    WrittenTime.parse("anchor", anchor).in(ZoneOffset.UTC, "anchor")),
             optional(fields, "time_zone"),
             flag(fields, "itemise"),
             flag(fields, "suspended"));

@@ -3,7 +3,10 @@ package io.tallyhall.cli.billing;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -62,6 +65,19 @@ public record WrittenTime(LocalDate date, @Nullable LocalTime time, @Nullable Zo
         field,
         text,
         "must be a date, best written year first, as 2027-01-31, 2027-01-31 09:00 or 2027-01-31T09:00:00Z");
+  }
+
+  /** A date means its start. Without an offset, the time is local to that zone. */
+  public OffsetDateTime in(ZoneId zone, String field) {
+    LocalDateTime local = date.atTime(time == null ? LocalTime.MIDNIGHT : time);
+    List<ZoneOffset> valid =
+        offset == null ? zone.getRules().getValidOffsets(local) : List.of(offset);
+    if (valid.isEmpty()) {
+      // Moving it past the gap would start every period an hour late.
+      throw LimitRow.bad(
+          field, local.toString(), "is skipped by the clocks in " + zone + "; give another time");
+    }
+    return local.atOffset(valid.getFirst());
   }
 
   /** A fraction of a second may have any number of digits. */

@@ -2,13 +2,11 @@ package io.tallyhall.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tallyhall.cli.billing.PlanFields;
+import io.tallyhall.cli.billing.WrittenTime;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -97,9 +95,8 @@ public final class CustomerCommand {
     @Option(
         names = "--from",
         paramLabel = "TIME",
-        converter = InstantOption.Boundary.class,
-        description = "Make the change only then.")
-    @Nullable Instant from;
+        description = "Make the change only then. A date means its start where the periods begin.")
+    @Nullable String from;
 
     @Option(names = "--if-version", paramLabel = "N", description = IF_VERSION_HELP)
     @Nullable Long ifVersion;
@@ -113,22 +110,23 @@ public final class CustomerCommand {
               .put("itemise", itemise)
               .put("suspended", suspended)
               .put("if_version", ifVersion);
-      body.put("from", Objects.toString(from, null));
       if (anchor != null) {
-        body.put(
-            "anchor",
-            DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(PlanFields.anchor(anchor, zone(api))));
+        body.put("anchor", instant(api, "--anchor", anchor));
+      }
+      if (from != null) {
+        body.put("from", instant(api, "--from", from));
       }
       return api.changeLimit("PUT", Api.workspacePath(workspace), body.removeNulls());
     }
 
-    /** That of an anchor without an offset. */
-    private String zone(Api api) throws IOException {
-      if (timeZone != null) {
-        return timeZone;
+    private String instant(Api api, String option, String text) throws IOException {
+      WrittenTime written = WrittenTime.parse(option, text);
+      WorkspaceCalendar calendar = WorkspaceCalendar.of(api, workspace);
+      if (option.equals("--from") && written.time() == null) {
+        calendar.requireDaysToStartPeriods(option);
       }
-      JsonNode settings = Api.unless(() -> read(api), "not_found");
-      return settings == null ? "" : settings.path("time_zone").asText();
+      return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
+          calendar.read(option, written, timeZone));
     }
   }
 

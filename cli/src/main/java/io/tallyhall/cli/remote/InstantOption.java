@@ -12,6 +12,14 @@ import picocli.CommandLine.TypeConversionException;
 final class InstantOption implements ITypeConverter<Instant> {
   static final String HELP = "A date or instant in the period wanted, such as 2027-01-15 (now).";
 
+  /** A date means its start in UTC. */
+  static final class Start implements ITypeConverter<Instant> {
+    @Override
+    public Instant convert(String text) {
+      return parse(text, LocalTime.MIDNIGHT);
+    }
+  }
+
   /** Reads an end of a window. A date means its start in UTC. */
   static final class Boundary implements ITypeConverter<Instant> {
     @Override

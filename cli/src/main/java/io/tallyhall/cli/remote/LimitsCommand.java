@@ -1,8 +1,11 @@
 package io.tallyhall.cli.remote;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.cli.billing.CsvExport;
 import io.tallyhall.cli.billing.LimitFile;
 import io.tallyhall.cli.billing.LimitRow;
@@ -10,10 +13,12 @@ import io.tallyhall.cli.billing.WrittenAmount;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,12 +60,13 @@ public final class LimitsCommand {
         "version");
   }
 
-  private static JsonNode put(Api api, LimitRow row, @Nullable Long ifVersion) throws IOException {
-    ObjectNode body = Api.JSON.valueToTree(row.toFields());
-    body.remove(List.of("workspace", "name"));
-    if (ifVersion != null) {
-      body.put("if_version", ifVersion);
-    }
+  private static ObjectNode bodyOf(Api api, LimitRow row) throws IOException {
+    ZoneId zone = row.needsAZone() ? WorkspaceCalendar.of(api, row.workspace()).zoneFor(row) : null;
+    ObjectNode body = Api.JSON.valueToTree(row.toFields(zone));
+    return body.remove(List.of("workspace", "name"));
+  }
+
+  private static JsonNode put(Api api, LimitRow row, ObjectNode body) throws IOException {
     return api.changeLimit("PUT", Api.limitPath(row.workspace(), row.name()), body);
   }
 
@@ -133,7 +139,10 @@ public final class LimitsCommand {
     @Option(names = "--meter", paramLabel = "METER", description = "What it caps (NAME).")
     String meter = "";
 
-    @Option(names = "--time-zone", paramLabel = "ZONE", description = "Where periods begin (UTC).")
+    @Option(
+        names = "--time-zone",
+        paramLabel = "ZONE",
+        description = "Where periods begin (the workspace's zone, or UTC).")
     String timeZone = "";
 
     @Option(
@@ -179,7 +188,8 @@ public final class LimitsCommand {
       fields.putAll(
           Map.of("soft", Objects.toString(soft, ""), "alert_at", alertAt, "rollover", rollover));
       fields.put("alert_below", alertBelow);
-      return put(api, LimitRow.parse("", fields, thousands), ifVersion);
+      LimitRow row = LimitRow.parse("", fields, thousands);
+      return put(api, row, bodyOf(api, row).put("if_version", ifVersion).removeNulls());
     }
 
     @Override
@@ -251,8 +261,11 @@ public final class LimitsCommand {
               .toList();
       if (dryRun) {
         return Api.body()
-            .set("limits", Api.JSON.valueToTree(rows.stream().map(LimitRow::toFields).toList()));
+            .set(
+                "limits",
+                Api.JSON.valueToTree(rows.stream().map(row -> row.toFields(null)).toList()));
       }
+      Map<LimitRow, ObjectNode> zoned = withZones(api, rows);
       Map<Integer, JsonNode> failures = new ConcurrentSkipListMap<>();
       Bulk.forEach(
           IntStream.range(0, rows.size()).boxed().toList(),
@@ -261,7 +274,7 @@ public final class LimitsCommand {
           index -> {
             LimitRow row = rows.get(index);
             try {
-              put(api, row, null);
+              put(api, row, row.needsAZone() ? requireNonNull(zoned.get(row)) : bodyOf(api, row));
             } catch (Api.Refusal refusal) {
               if (!refusal.is("conflict") && !refusal.is("invalid")) {
                 throw refusal;
@@ -278,6 +291,23 @@ public final class LimitsCommand {
       ObjectNode result = Api.body().put("imported", rows.size() - failures.size());
       result.putArray("failed").addAll(failures.values());
       return result;
+    }
+
+    /** An anchor may not exist in its zone, so they are all read before anything is set. */
+    private Map<LimitRow, ObjectNode> withZones(Api api, List<LimitRow> rows) throws IOException {
+      Map<LimitRow, ObjectNode> bodies = new ConcurrentHashMap<>();
+      Bulk.forEach(
+          rows.stream().filter(LimitRow::needsAZone).toList(),
+          "zones",
+          err(),
+          row -> {
+            try {
+              bodies.put(row, bodyOf(api, row));
+            } catch (InvalidRequestException e) {
+              throw new IOException(row.place() + ": " + e.getMessage(), e);
+            }
+          });
+      return bodies;
     }
 
     @Override

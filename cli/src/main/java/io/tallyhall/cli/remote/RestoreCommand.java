@@ -74,7 +74,7 @@ public final class RestoreCommand extends RemoteCommand {
   @Option(
       names = "--before",
       paramLabel = "TIME",
-      converter = InstantOption.Boundary.class,
+      converter = InstantOption.Start.class,
       description = "Take the last backup that has no decision from then on, and not the newest.")
   private @Nullable Instant before;
 

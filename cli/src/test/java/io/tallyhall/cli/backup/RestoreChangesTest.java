@@ -39,7 +39,7 @@ class RestoreChangesTest extends LoggedCluster {
     LimitSpec plain = put(PeriodKind.YEAR, 0).spec();
     change(new Request.PutLimit("acme", METER, plain.withAlertAt(80), 100, null, 0));
     rig.backUp(false);
-    var row = new LimitRow("", "acme", METER, 100, plain, false, Omitted.where(_ -> true));
+    var row = new LimitRow("", "acme", METER, 100, plain, false, Omitted.where(_ -> true), null);
     var options = new Restore.Options(work, List.of(row), false, Zones.UTC_ONLY);
 
     assertThat(restore(options.runAt(rig.nowMs())).ask(new Request.ListLimits("acme")))

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,9 +129,9 @@ class LimitFileTest {
         "January 31, 2027, 10:00 am GMT+1"
       })
   void anAnchorWithOneMeaningIsRead(String anchor) {
-    assertThat(LimitFile.parse(HEADER + "w,t,1,day,\"" + anchor + '"', "").getFirst().toFields())
-        .containsEntry("anchor", "2027-01-31T09:00:00Z")
-        .containsEntry("time_zone", "UTC");
+    assertThat(LimitFile.parse(HEADER + "w,t,1,day,\"" + anchor + '"', "").getFirst().spec())
+        .extracting("anchorMs", "timeZone")
+        .containsExactly(Instant.parse("2027-01-31T09:00:00Z").toEpochMilli(), "UTC");
   }
 
   @Test
@@ -138,8 +139,32 @@ class LimitFileTest {
     assertThat(
             LimitFile.parse(HEADER + "w,t,1,month,2026-03-01T00:00:00+01:00", "")
                 .getFirst()
-                .toFields())
-        .containsEntry("time_zone", "+01:00");
+                .toFields(null))
+        .containsEntry("anchor", "2026-03-01T00:00:00+01:00")
+        .doesNotContainKey("time_zone");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rollover,notes",
+    "alert_below,notes",
+    "rollover,alert_below",
+    "every,rollover",
+    "rollover,every"
+  })
+  void noAmountIsSplitAtItsComma(String first, String second) {
+    String header = "workspace,name,limit,period,%s,%s\n".formatted(first, second);
+    assertThatThrownBy(() -> LimitFile.parse(header + "w,t,9,day,25,500", ""))
+        .hasMessageContaining("split at its comma");
+    assertThat(LimitFile.parse(header + "w,t,9,day,\"25\",\"500\"", "")).hasSize(1);
+  }
+
+  @Test
+  void anExportsAmountsMayStandSideBySide() {
+    String export = String.join(",", LimitRow.DEFINITION) + "\nw,t,9,day,,,,,,,,,25,500";
+    assertThat(LimitFile.parse(export, "").getFirst().toFields(null))
+        .containsEntry("rollover", 25L)
+        .containsEntry("alert_below", 500L);
   }
 
   @Test
@@ -159,7 +184,7 @@ class LimitFileTest {
   void anAnchorWithoutAnOffsetIsLocal() {
     String text =
         "workspace,name,limit,period,time_zone,anchor\nw,t,1,month,Europe/Paris,2027-01-31";
-    assertThat(LimitFile.parse(text, "").getFirst().toFields())
+    assertThat(LimitFile.parse(text, "").getFirst().toFields(null))
         .containsEntry("anchor", "2027-01-30T23:00:00Z");
   }
 
