@@ -22,3 +22,6 @@ No fix keeps all the promises. Take a deleted limit of 100, and a hold that grow
 
 **Tests.** `ReportTest.aHoldGrowsOnOneMeterAfterItsOtherHasLostItsLimit`. `aDeletedLimitBindsTheHoldsThatItAdmittedAndNoOthers` asserts what the manual now says of a deleted limit.
 A second model tried to let such a hold grow on its live limits alone. Its work would then be overage on the deleted limit's invoice, although `"grown": true` says that it has room. Growing it there too would break P5 for a limit that can be put again.
+
+**A third case, mended in 0.9.0.** A model found that a new anchor stopped every open stream, since it replaces the limits and the new ones had admitted no hold. From format 9 a hold grows if each live limit either admitted it or goes on from one that did (`Rulebook.standsFor`). The two share one size, so the growth comes off both. A hold on a soft limit that has turned hard still does not grow, because nothing would bound it.
+The tests are `WalletStoriesTest.aHoldGrowsAfterANewAnchorIntoWhatTheNewLimitHasLeft`, its twin in `SubjectsAcrossChangesTest`, the reference, and `upgrade-stops-a-stream-that-fits.py`.

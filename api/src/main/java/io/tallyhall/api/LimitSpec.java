@@ -159,9 +159,13 @@ public record LimitSpec(
 
   /** Whether both count work by periods, and differ at most in their calendar or in being soft. */
   public boolean sharesItsSizeWith(LimitSpec other) {
-    return keepsWork()
-        && isSameLimitAs(
-            other.withCalendar(timeZone, anchorMs).withSoft(soft && other.keepsWork()));
+    return keepsWork() && differsAtMostInCalendarOrSoftness(other);
+  }
+
+  /** Its extras are no part of what a limit is, so they may differ too. */
+  public boolean differsAtMostInCalendarOrSoftness(LimitSpec other) {
+    return isSameLimitAs(
+        other.withCalendar(timeZone, anchorMs).withSoft(soft && other.keepsWork()));
   }
 
   /** Whether its zone is one that an anchor may have brought, as {@link #zoneOf} gives it. */

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param window the work that a sliding limit counts now; null for any other
  * @param refunded by the refunds made in this period, whenever their work was billed
  * @param soft whether the limit admits work for which it has no room
- * @param paidBy null unless the period is final, and grants or credit had a part in it
+ * @param paidBy null unless grants or credit had a part in a final period, or in a deleted lifetime
+ *     limit's
  */
 public record LimitUsage(
     String name,

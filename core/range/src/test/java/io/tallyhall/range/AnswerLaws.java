@@ -66,7 +66,8 @@ final class AnswerLaws {
   private static void checkBounds(LimitUsage row) {
     PaidBy paid = row.paidBy();
     if (paid != null) {
-      assertThat(row.closed()).as("%s", row).isTrue();
+      boolean isAnEndedLifetime = row.deleted() && row.periodEndMs() == Answer.NEVER;
+      assertThat(row.closed() || isAnEndedLifetime).as("%s", row).isTrue();
       assertThat(paid.size() + paid.grants() + paid.credit())
           .as("%s", row)
           .isBetween(row.used() - row.refunded(), row.used());

@@ -1,18 +1,25 @@
 package io.tallyhall.range;
 
+import static io.tallyhall.range.PlansTest.decided;
 import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceEdit;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DenyingLimitTest {
   @ParameterizedTest
@@ -40,6 +47,36 @@ class DenyingLimitTest {
     }
     rig.settle();
     rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aCheckThatASubjectHasNoRoomForNamesWhatAChargeWould(int ways) {
+    Rig rig = Rig.withLimit(100, ways);
+    LimitSpec each = LimitSpec.of("tokens", PeriodKind.HOUR).withPer(Per.SUBJECT);
+    decided(rig, new Request.PutLimit(SHOP, "each", each, 10, null, 0));
+    List<Party> users = IntStream.range(0, 10).mapToObj(i -> Party.of("user" + i)).toList();
+    for (Party user : users) {
+      decided(rig, Decide.charge(SHOP, "first-" + user.subject(), tokens(10)).by(user));
+      if (!user.equals(users.getLast())) {
+        assertBothName(rig, user, "each", "early");
+      }
+    }
+    rig.pass(3_000);
+    users.forEach(user -> assertBothName(rig, user, "tokens", "late"));
+
+    PlansTest.put(rig, new WorkspaceEdit(null, null, null, null, true));
+    users.forEach(user -> assertBothName(rig, user, "", "suspended"));
+  }
+
+  private static void assertBothName(Rig rig, Party user, String limit, String prefix) {
+    var check = (Answer.Denied) decided(rig, Decide.check(SHOP, tokens(1)).by(user));
+    Decide charge = Decide.charge(SHOP, prefix + user.subject(), tokens(1)).by(user);
+    assertThat(decided(rig, charge))
+        .usingRecursiveComparison()
+        .ignoringFields("decidedAtMs")
+        .isEqualTo(check);
+    assertThat(check.limit()).isEqualTo(limit);
   }
 
   private static void put(Rig rig, PeriodKind period, long size) {

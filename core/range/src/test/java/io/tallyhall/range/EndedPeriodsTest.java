@@ -1,5 +1,6 @@
 package io.tallyhall.range;
 
+import static io.tallyhall.range.PlansTest.decided;
 import static io.tallyhall.range.Rig.SHOP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of every period that ended in a window. The rig starts on 15 January 2027. */
@@ -63,6 +65,28 @@ class EndedPeriodsTest {
     assertThat(rows(rig, "2027-01-03", "2027-02-03"))
         .extracting(LimitUsage::used, LimitUsage::deleted, LimitUsage::closed)
         .containsExactly(tuple(3L, true, true), tuple(4L, true, true), tuple(5L, false, true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 30", "1, 41", "1, 42", "1, 43", "1, 60", "4, 42", "4, 60"})
+  void aDeletedLimitWithCreditGivesItsWholeWindowOrRefusesIt(int ways, int hours) {
+    Rig rig = rigWith(PeriodKind.HOUR, "UTC", ways);
+    decided(rig, new Request.Grant(SHOP, "tokens", "paid", 1_000_000, Answer.NEVER));
+    for (int hour = 1; hour <= hours; hour++) {
+      decided(rig, Request.Decide.charge(SHOP, rig.keyIn(hour % ways), Rig.tokens(101)));
+      rig.skipTo(Rig.START_MS + Duration.ofHours(hour).toMillis());
+      rig.pass(1_000);
+    }
+    decided(rig, new Request.DeleteLimit(SHOP, "tokens", null, 0));
+    rig.skipTo(ms("2027-02-05"));
+    rig.pass(1_000);
+
+    if (read(rig, "2027-01-03", "2027-02-03", "") instanceof Answer.Usage usage) {
+      assertThat(usage.limits().stream().mapToLong(LimitUsage::used).sum()).isEqualTo(101L * hours);
+    } else {
+      assertThat(hours).isGreaterThan(40);
+      assertThat(read(rig, "2027-01-03", "2027-02-03", "").toString()).contains("deleted limit");
+    }
   }
 
   @Test

@@ -135,6 +135,30 @@ class SubjectsAcrossChangesTest {
   }
 
   @Test
+  void anOverrideOutlastsANewAnchorThatComesWithOtherAlerts() {
+    decided(rig, new SetOverride(SHOP, ANN, "each", 900L, 0));
+    var warning = new PlanLimit("each", EACH.withAlertAt(80), 700);
+    rig.ask(PlanChange.put(Plan.of("warning", warning), false, 0));
+    PlansTest.put(rig, EDIT.onPlan("warning").anchoredAt(new WorkspaceEdit.Anchor(1_000L, "UTC")));
+    assertThat(rowAtMinute(ANN, 0).limit()).isEqualTo(900);
+
+    PlansTest.put(rig, EDIT.onPlan("soft"));
+    assertThat(rowAtMinute(ANN, 0).limit()).isEqualTo(900);
+  }
+
+  @Test
+  void aHoldGrowsAfterANewAnchorAsFarAsItsSubjectHasRoom() {
+    decided(rig, Decide.reserve(SHOP, "stream", tokens(100), HOUR_MS).by(ANN));
+    endPeriodsAtMinute(40);
+    charge("job", 300);
+    Decide report = Decide.report(SHOP, "stream", tokens(1), HOUR_MS);
+    assertThat(List.of(301L, 300L))
+        .map(size -> ((Answer.Reported) decided(rig, report.growingTo(tokens(size)))).grown())
+        .containsExactly(false, true);
+    assertThat(rowAtMinute(ANN, 0).remaining()).isZero();
+  }
+
+  @Test
   void anOverrideEndsWithItsLimit() {
     decided(rig, new SetOverride(SHOP, ANN, "each", 900L, 0));
     decided(rig, new Request.DeleteLimit(SHOP, "each", null, 0));

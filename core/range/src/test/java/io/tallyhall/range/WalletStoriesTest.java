@@ -13,6 +13,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
@@ -20,6 +21,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.ledger.budget.Credits;
 import io.tallyhall.ledger.budget.PastChange;
@@ -343,6 +345,62 @@ class WalletStoriesTest {
     }
     refund(key);
     assertLeft(Map.of("paid", 10L, "promo", 70L), 80);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR_MS / 4, HOUR_MS})
+  void expiredCreditStaysListedWhenNoOtherIsLeft(long lifeMs) {
+    long expiresAtMs = START_MS + lifeMs;
+    put(HOURLY, 0);
+    grant("promo", 1_000, expiresAtMs);
+    charge(200);
+    waitUntil(START_MS + 3 * HOUR_MS);
+
+    assertThat(decided(rig, new Request.ListGrants(SHOP, LIMIT)))
+        .isEqualTo(
+            new Answer.Balances(
+                List.of(), List.of(new Answer.Balance("promo", 1_000, expiresAtMs, 800))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "replaced", "gone with its workspace"})
+  void anEndedLifetimeLimitSaysWhatCreditPaid(String end) {
+    put(LimitSpec.of(LIMIT, PeriodKind.LIFETIME).withSoft(true), 50);
+    grant("paid", 1_000, Answer.NEVER);
+    charge(400);
+    String key = reserve(900);
+    decided(
+        rig,
+        switch (end) {
+          case "deleted" -> new Request.DeleteLimit(SHOP, LIMIT, null, 0);
+          case "replaced" -> new Request.PutLimit(SHOP, LIMIT, HOURLY, 7, null, 0, true, "");
+          default -> WorkspaceChange.delete(SHOP, false, 0);
+        });
+    assertThat(endedRow().paidBy()).isEqualTo(new PaidBy(50, 0, 350, 0, 0));
+
+    commit(key, 800);
+    waitUntil(START_MS + 50 * HOUR_MS);
+    assertThat(endedRow())
+        .extracting("used", "overage", "paidBy")
+        .containsExactly(1_050L, 150L, new PaidBy(50, 0, 1_000, 0, 0));
+  }
+
+  private LimitUsage endedRow() {
+    var read = (Answer.Usage) decided(rig, new Request.ReadUsage(SHOP, null, true));
+    return read.limits().stream().filter(LimitUsage::deleted).findAny().orElseThrow();
+  }
+
+  @Test
+  void aHoldGrowsAfterANewAnchorIntoWhatTheNewLimitHasLeft() {
+    put(HOURLY, 1_000);
+    String key = reserve(100);
+    PlansTest.put(rig, EDIT.anchoredAt(new WorkspaceEdit.Anchor(START_MS - 60_000, "UTC")));
+    charge(600);
+    Decide report = Decide.report(SHOP, key, tokens(1), HOUR_MS);
+    assertThat(List.of(401L, 400L))
+        .map(size -> ((Answer.Reported) decided(rig, report.growingTo(tokens(size)))).grown())
+        .containsExactly(false, true);
+    assertLeft(Map.of(), 0);
   }
 
   private void put(LimitSpec spec, long size) {

@@ -47,7 +47,7 @@ final class Formats {
   }
 
   ChangeRule ruleAt(long timeMs) {
-    return ChangeRule.of(at(timeMs) >= 7);
+    return ChangeRule.of(at(timeMs));
   }
 
   Set<Long> risesAfter(long timeMs) {

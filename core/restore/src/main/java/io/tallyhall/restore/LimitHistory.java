@@ -46,7 +46,7 @@ final class LimitHistory {
 
   /** Without a calendar, a subject's last period may get a size that was put after it. */
   LimitHistory(LimitSet imaged) {
-    this(imaged, _ -> ChangeRule.FORMAT_7, (_, _, _) -> null);
+    this(imaged, _ -> ChangeRule.FORMAT_9, (_, _, _) -> null);
   }
 
   LimitHistory(LimitSet imaged, LongFunction<ChangeRule> rule, MergeInput.Calendar calendar) {
@@ -121,7 +121,7 @@ final class LimitHistory {
       var oldKey = new CounterKey(old.id(), from.endMs());
       var ownKey = new CounterKey(live.id(), to.endMs());
       latest().handingOn(oldKey, ownKey, timeMs).forEach(limit -> define(limit, timeMs));
-      if (before.hasCountersOf(live, to) && rule.apply(timeMs) == ChangeRule.FORMAT_7) {
+      if (before.hasCountersOf(live, to) && rule.apply(timeMs) != ChangeRule.FORMAT_6) {
         latest().joining(before, ownKey, oldKey, timeMs).ifPresent(it -> define(it, timeMs));
       }
     }

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
@@ -80,7 +81,14 @@ public final class UsageRows {
         refunded,
         sliding ? SlidingLimit.asRead(account, pool.pool().window(), kind.windowMs(), nowMs) : null,
         kind.isSoft(),
-        isFinal ? pool.pool().adjustments().paidBy() : null);
+        isFinal ? pool.pool().adjustments().paidBy() : paidSoFar(account, limit, pool, standing));
+  }
+
+  private static @Nullable PaidBy paidSoFar(
+      Account account, Limit limit, Allotment pool, Standing standing) {
+    return limit.live() || !pool.period().isEndless()
+        ? null
+        : account.wallets().paidSoFar(limit, pool, standing.work());
   }
 
   /** As it stood with that limit and that much work. What was held then is not known. */

@@ -3,6 +3,7 @@ package io.tallyhall.ledger.budget;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
@@ -144,13 +145,24 @@ public record Wallets(Account account) {
 
   /** The list of grants, if the limit's current period has that much work over all holders. */
   public List<Balance> balances(int limit, Allotment current, long work) {
-    Tally tally = current.peekTally();
-    long all = knowsUsage(current) ? current.talliedUsage().work() : work;
-    return wallet(limit).balancesAfter(all - tally.counted.work());
+    return wallet(limit).balancesAfter(uncounted(current, work));
   }
 
-  public List<Balance> expiredCredit(int limit) {
-    return wallet(limit).expiredCredit();
+  /** A wallet that rests still knows it. */
+  public List<Balance> expiredCredit(Limit limit) {
+    WalletSchedule schedule = scheduleOf(limit);
+    return schedule == null ? List.of() : schedule.wallet.expiredCredit();
+  }
+
+  /** What has paid for that work of a deleted lifetime limit, whose period never turns final. */
+  @Nullable PaidBy paidSoFar(Limit deleted, Allotment pool, long work) {
+    return openFor(deleted) == null || pool.peekTally().stage == Tally.Stage.ABSENT
+        ? null
+        : wallet(deleted.id()).paidSoFar(keyOf(deleted.id(), pool), uncounted(pool, work));
+  }
+
+  private long uncounted(Allotment pool, long work) {
+    return (knowsUsage(pool) ? pool.talliedUsage().work() : work) - pool.peekTally().counted.work();
   }
 
   /** Whether a change that must wait may be made after one. */

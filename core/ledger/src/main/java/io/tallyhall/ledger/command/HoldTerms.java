@@ -5,7 +5,6 @@ import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.limits.Cost;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +51,6 @@ public record HoldTerms(
   /** A hold is settled on the limits and in the periods that admitted it. */
   public Ask askToEnd(@Nullable Cost work) {
     return new Ask(Use.END_HOLD, limits, decidedAtMs, cost, work, expiresAtMs);
-  }
-
-  /** False for no limits, as a reservation would be refused then. */
-  public boolean countsAgainstAll(int[] live) {
-    return live.length > 0
-        && Arrays.stream(live).allMatch(id -> Arrays.stream(limits).anyMatch(own -> own == id));
   }
 
   public Ask askToGrow(Cost size) {

@@ -9,10 +9,17 @@ import org.jspecify.annotations.Nullable;
 /** Which limits a change moves and continues. A logged command keeps the rule of its format. */
 public enum ChangeRule {
   FORMAT_6,
-  FORMAT_7;
+  FORMAT_7,
+  FORMAT_9;
 
-  public static ChangeRule of(boolean usesFormat7) {
-    return usesFormat7 ? FORMAT_7 : FORMAT_6;
+  public static ChangeRule of(int clusterFormat) {
+    return clusterFormat >= 9 ? FORMAT_9 : clusterFormat >= 7 ? FORMAT_7 : FORMAT_6;
+  }
+
+  /** Whether overrides outlast the replacement of a limit by the next. */
+  boolean keepsOverrides(LimitSpec old, LimitSpec next) {
+    return old.differsAtMostInCalendarOrSoftness(next)
+        && (this == FORMAT_9 || old.extras().equals(next.extras()));
   }
 
   /**

@@ -233,19 +233,12 @@ public record Limit(
         isOfFormat7);
   }
 
-  /**
-   * Whether it was deleted at that instant for the other, which differs only in its calendar or in
-   * being soft.
-   */
-  boolean gaveWayTo(Limit other, long nowMs) {
+  /** Whether it was deleted at that instant for the other, which keeps its overrides. */
+  boolean gaveWayTo(Limit other, ChangeRule rule, long nowMs) {
     return id != other.id
         && pauses.isOngoing()
         && pauses.spans().getLast().startMs() == nowMs
-        && spec.period() == other.spec.period()
-        && spec.sliding() == other.spec.sliding()
-        && other.spec.equals(
-            spec.withCalendar(other.spec.timeZone(), other.spec.anchorMs())
-                .withSoft(other.spec.soft()));
+        && rule.keepsOverrides(spec, other.spec);
   }
 
   /** Notes that it was deleted, or put again, at that instant. Only format 3 can store this. */

@@ -13,12 +13,12 @@ import java.util.List;
  */
 record Peaks(LimitSet limitSet, Limit put, Period current, long nowMs) {
   List<Peak> by(ChangeRule rule) {
-    if (rule == ChangeRule.FORMAT_7 && !put.spec().keepsWork()) {
+    if (rule != ChangeRule.FORMAT_6 && !put.spec().keepsWork()) {
       // It has no overage to repay.
       return List.of();
     }
     Limit predecessor =
-        rule == ChangeRule.FORMAT_7 ? rule.predecessorOf(put.terms(), limitSet) : null;
+        rule != ChangeRule.FORMAT_6 ? rule.predecessorOf(put.terms(), limitSet) : null;
     List<Peak> ended = new ArrayList<>();
     if (put.id() < limitSet.limits().size()) {
       Limit own = limitSet.limit(put.id());
@@ -28,7 +28,7 @@ record Peaks(LimitSet limitSet, Limit put, Period current, long nowMs) {
               : sizeOf(own, own.version(), deletedAtMs(own)));
     }
     CounterKey away = limitSet.successors().after(new CounterKey(put.id(), current.endMs()));
-    while (rule == ChangeRule.FORMAT_7 && away != null) {
+    while (rule != ChangeRule.FORMAT_6 && away != null) {
       ended.addAll(inheritedFrom(limitSet.limit(away.limit())));
       away = limitSet.successors().after(away);
     }

@@ -17,11 +17,13 @@ import io.tallyhall.ledger.command.HoldTerms;
 import io.tallyhall.ledger.command.KeyRecord;
 import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.Holds;
 import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.ledger.state.WaitingCommits;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -172,8 +174,7 @@ final class HoldRules {
   private Outcome grow(HoldTerms hold, Cost size, Proof proof) {
     Account account = accounts.edit(withPeriodsOf(hold));
     Cost growing = Rulebook.of(ledger).growthOf(hold, size);
-    if (account.limitSet().isSuspended()
-        || !hold.countsAgainstAll(account.limitSet().limitsOn(growing))) {
+    if (account.limitSet().isSuspended() || !countsAgainstAll(hold, account.limitSet(), growing)) {
       // Growth is new room, which must not pass by a limit that was put since.
       return Outcome.Plain.NOT_GROWN;
     }
@@ -194,6 +195,19 @@ final class HoldRules {
     effects.countAlone(account, ask, verdict);
     own.count(ask, null);
     return become(whole(hold).grownTo(size));
+  }
+
+  /** False if a meter has no limit, as a reservation would be refused then. */
+  private boolean countsAgainstAll(HoldTerms hold, LimitSet limitSet, Cost growing) {
+    Rulebook rules = Rulebook.of(ledger);
+    int[] live = limitSet.limitsOn(growing);
+    return live.length > 0
+        && Arrays.stream(live)
+            .mapToObj(limitSet::limit)
+            .allMatch(
+                limit ->
+                    Arrays.stream(hold.limits())
+                        .anyMatch(own -> rules.standsFor(limitSet.limit(own), limit)));
   }
 
   private boolean prepare(Account account, Ask ask, Proof proof) {

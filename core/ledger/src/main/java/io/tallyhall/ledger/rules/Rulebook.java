@@ -64,7 +64,7 @@ public class Rulebook implements Edition {
 
   @Override
   public ChangeRule changeRule() {
-    return ChangeRule.FORMAT_7;
+    return ChangeRule.FORMAT_9;
   }
 
   public ResizeRule resizeRule() {
@@ -112,6 +112,15 @@ public class Rulebook implements Edition {
   /** The part of a hold's new size that needs room. */
   public Cost growthOf(HoldTerms hold, Cost size) {
     return size.beyond(hold.cost()).withoutZeros();
+  }
+
+  /** Whether room on the limit that admitted a hold is room on that live one too. */
+  public boolean standsFor(Limit admitting, Limit live) {
+    return admitting.id() == live.id()
+        || (admitting.name().equals(live.name())
+            && admitting.spec().sharesItsSizeWith(live.spec())
+            // Nothing would bound the growth on a soft one.
+            && (live.spec().soft() || !admitting.spec().soft()));
   }
 
   /** Of a commit beyond its hold. */

@@ -447,7 +447,7 @@ public final class SubjectRow {
         }
       } else if (own != null
           && (mayBeReadIfPutAgain(limit, nowMs)
-              || (rule == ChangeRule.FORMAT_7 && owesOn(limit)))) {
+              || (rule != ChangeRule.FORMAT_6 && owesOn(limit)))) {
         ended.add(own);
       }
       Sizes earlier = overrideOf(limit, sizes.fromMs());

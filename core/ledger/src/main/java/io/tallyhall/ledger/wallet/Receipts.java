@@ -70,7 +70,12 @@ record Receipts(WalletState state) {
 
   /** Null unless it is final and has had more than a size. */
   @Nullable PaidBy of(PeriodSpending period) {
-    if (state.nextReceipt == null || !period.isFinal()) {
+    return period.isFinal() ? soFar(period) : null;
+  }
+
+  /** Null unless it has had more than a size. */
+  @Nullable PaidBy soFar(PeriodSpending period) {
+    if (state.nextReceipt == null) {
       return null;
     }
     Receipt receipt = period.receipt;
@@ -111,8 +116,14 @@ record Receipts(WalletState state) {
     return sum(receipt.forgottenExpired, unspent.only(it -> receipt.tellsOf(it, throughMs)).sum());
   }
 
-  private static long paid(PeriodSpending period, Predicate<Source> wanted) {
-    return period.sum(span -> span.parts.only(wanted).sum());
+  /** What holds have pledged has paid for nothing yet. */
+  private long paid(PeriodSpending period, Predicate<Source> wanted) {
+    return period.sum(
+        span -> {
+          Parts parts = state.isOpen(span) ? state.openParts() : span.parts;
+          Parts pledged = parts.last(span.holds() == 0 ? 0 : span.paid() - span.used());
+          return parts.only(wanted).sum() - pledged.only(wanted).sum();
+        });
   }
 
   private static Receipt next(long afterMs) {

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.wallet;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -265,16 +266,26 @@ public final class Wallet {
 
   /** The same, if the open span has that much work which is yet to be counted. */
   public List<Balance> balancesAfter(long work) {
+    return after(work).balances();
+  }
+
+  /** For a period that is not final. It has that much work which is yet to be counted. */
+  public @Nullable PaidBy paidSoFar(CounterKey period, long work) {
+    Wallet counted = spendingOf(period).isCurrent() ? after(work) : this;
+    return new Receipts(counted.state).soFar(counted.spendingOf(period));
+  }
+
+  private Wallet after(long work) {
     PeriodSpending current = state.current();
     if (current == null || work <= 0) {
-      return balances();
+      return this;
     }
     // Its holds may have ended, and what they pledge counts as left anyway.
     Span open = current.spans.getLast();
     Wallet trial = copy();
     trial.count(
         current.key, open.number, new Usage(work, -open.held(), -open.holds()), leastNextSpan());
-    return trial.balances();
+    return trial;
   }
 
   /** The credit that expired with something left, for as long as its key is remembered. */

@@ -123,7 +123,12 @@ final class EndedPeriods {
   /** Every holder has that deleted limit's periods from this instant on. */
   static long keptFromMs(Account account, Limit deleted) {
     List<Period> stored = account.periods(deleted.id()).periods();
-    return stored.size() > KEPT ? stored.get(stored.size() - KEPT).startMs() : Long.MIN_VALUE;
+    if (stored.size() < Periods.READABLE) {
+      return Long.MIN_VALUE;
+    }
+    // A limit's first period is stored when it is put, so one that is older has forgotten some.
+    long startMs = stored.get(Math.max(0, stored.size() - KEPT)).startMs();
+    return deleted.createdAtMs() < startMs ? startMs : Long.MIN_VALUE;
   }
 
   private List<Period> storedPeriods(Limit limit) {

@@ -53,7 +53,7 @@ record FirstCheck(LeaderTerm term, RangeAttempt attempt, Request.Decide request)
     if (plan != null) {
       long nowMs = term.ledger().timeMs();
       for (PlanLimit put :
-          Transition.ofDefault(ChangeRule.of(term.node().usesFormat7()), limits, plan).puts()) {
+          Transition.ofDefault(ChangeRule.of(term.node().clusterFormat()), limits, plan).puts()) {
         limits = limits.with(limits.afterPut(put.name(), put.spec(), put.size(), nowMs));
       }
     }

@@ -50,16 +50,24 @@ final class GrantsReader extends CensusWaiter {
       return null;
     } else if (live == null) {
       return new Answer.Refused(Status.NOT_FOUND, "the workspace has no limit named " + name);
-    } else if (account.wallets().openFor(live) == null) {
-      return ofFormat6(account, census, timeMs);
     }
+    List<Answer.Balance> grants =
+        account.wallets().openFor(live) == null
+            ? ofFormat6(account, census, timeMs)
+            : ofWallet(account, live, census, timeMs);
+    // Only credit expires, and each has an end of its own.
+    return grants == null
+        ? null
+        : new Answer.Balances(
+            grants, byExpiry(account.wallets().expiredCredit(live), Answer.NEVER).reversed());
+  }
+
+  private static List<Answer.Balance> ofWallet(
+      Account account, Limit live, Census census, long timeMs) {
     Budget budget = account.budgetAt(live.id(), timeMs);
     Allotment pool = account.peek(budget);
     long work = requireNonNull(census.total(budget)).standing().work();
-    long periodEndMs = pool.period().endMs();
-    return new Answer.Balances(
-        byExpiry(account.wallets().balances(live.id(), pool, work), periodEndMs),
-        byExpiry(account.wallets().expiredCredit(live.id()), periodEndMs).reversed());
+    return byExpiry(account.wallets().balances(live.id(), pool, work), pool.period().endMs());
   }
 
   private static List<Answer.Balance> byExpiry(List<Balance> balances, long periodEndMs) {
@@ -76,7 +84,7 @@ final class GrantsReader extends CensusWaiter {
   }
 
   /** For grants that have yet to go into a wallet. */
-  private @Nullable Answer ofFormat6(Account account, Census census, long timeMs) {
+  private @Nullable List<Answer.Balance> ofFormat6(Account account, Census census, long timeMs) {
     if (account.credits().of(name).stream()
         .anyMatch(
             it -> it.credits().rollover().upTo() > 0 && account.credits().dueAtMs(it) <= sinceMs)) {
@@ -99,10 +107,9 @@ final class GrantsReader extends CensusWaiter {
         }
       }
     }
-    return new Answer.Balances(
-        byKey.values().stream()
-            .sorted(Comparator.comparingLong(Answer.Balance::expiresAtMs))
-            .toList());
+    return byKey.values().stream()
+        .sorted(Comparator.comparingLong(Answer.Balance::expiresAtMs))
+        .toList();
   }
 
   private Stream<Place> places(Account account, long timeMs) {

@@ -118,11 +118,10 @@ public final class SubjectCalls {
 
   /** What fits the subject and the member is then checked at the workspace's home. */
   public void check(RangeAttempt attempt, Request.Decide request) {
-    if (request.offset() > term.time().nowMs()) {
-      term.refusals()
-          .busy(attempt, "busy: the subject's period has not begun at the workspace's home");
+    if (request.offset() != 0) {
+      checkAtHome(attempt, request);
       return;
-    } else if (request.party().isNone() || request.offset() != 0) {
+    } else if (request.party().isNone()) {
       homeCalls.check(attempt, request);
       return;
     }
@@ -130,25 +129,38 @@ public final class SubjectCalls {
         attempt,
         () -> {
           Account account = ledger.accounts().find(attempt.position(), request.workspace());
-          long fitsFromMs = 1;
+          long offset = 1;
           if (account != null && account.hasHadLimits()) {
             // Home may know the missing limit already, and would allow what nobody has checked
             // here.
             Answer refusal = Replies.refusalByLimits(request, account.limitSet());
-            fitsFromMs = refusal == null ? fitsFromMs(attempt, request, account) : 0;
-            if (fitsFromMs == 0) {
+            offset = refusal == null ? offsetToHome(attempt, request, account) : 0;
+            if (offset == 0) {
               return refusal;
             }
           }
-          Answer.Onward onward = new Answer.Onward(fitsFromMs);
+          Answer.Onward onward = new Answer.Onward(offset);
           Position home = attempt.position().firstOfWorkspace();
           if (!term.pipeline().owns(home)) {
             return onward;
           }
           Request.Decide next = request.sentOn(onward);
-          homeCalls.check(new OnwardAttempt(term.waits(), attempt, next, home), next);
+          checkAtHome(new OnwardAttempt(term.waits(), attempt, next, home), next);
           return null;
         });
+  }
+
+  private void checkAtHome(RangeAttempt attempt, Request.Decide check) {
+    Account home = ledger.accounts().find(attempt.position(), check.workspace());
+    long nowMs = term.time().nowMs();
+    if (home != null && DeniedCheck.isOne(check, home.limitSet())) {
+      homeCalls.check(DeniedCheck.of(attempt, check, home.limitSet(), nowMs), check);
+    } else if (check.offset() > nowMs) {
+      term.refusals()
+          .busy(attempt, "busy: the subject's period has not begun at the workspace's home");
+    } else {
+      homeCalls.check(attempt, check);
+    }
   }
 
   public void read(RangeAttempt attempt, Request.SubjectRead request) {
@@ -180,47 +192,60 @@ public final class SubjectCalls {
   }
 
   /**
-   * When the last of the periods began in which it fits, and at least 1. If 0, the attempt has been
-   * answered.
+   * When the last of the periods began in which it fits, and at least 1; or the offset of a {@link
+   * DeniedCheck}. If 0, the attempt has been answered.
    */
-  private long fitsFromMs(RangeAttempt attempt, Request.Decide check, Account account) {
+  private long offsetToHome(RangeAttempt attempt, Request.Decide check, Account account) {
     LimitSet limitSet = account.limitSet();
+    if (limitSet.isSuspended()) {
+      attempt.reply(Answer.Denied.bySuspension(ledger.timeMs(), false));
+      return 0;
+    }
     Cost cost = requireNonNull(limitSet.costOf(check.amounts()));
-    List<Limit> limits =
-        Arrays.stream(limitSet.limitsOn(cost))
-            .mapToObj(limitSet::limit)
-            .filter(limit -> !limit.spec().isPooled())
-            .toList();
+    List<Limit> all = Arrays.stream(limitSet.limitsOn(cost)).mapToObj(limitSet::limit).toList();
+    List<Limit> limits = all.stream().filter(limit -> !limit.spec().isPooled()).toList();
     Map<Limit, Period> periods = periodsAt(attempt, account, limits, ledger.timeMs());
     if (periods == null) {
       return 0;
     }
     PartyBudgets budgets = new PartyBudgets(ledger, account, check.party());
-    Answer.Denied denial = null;
+    Limit full = null;
+    long resetsAtMs = 0;
     boolean unsettled = false;
     for (Limit limit : limits) {
       Period period = requireNonNull(periods.get(limit));
       long shortfall =
           budgets.shortfall(limit, period, Use.HOLD, 0, cost.on(limit.meter()), attempt.position());
       unsettled |= shortfall == LimitKind.UNKNOWN;
-      if (shortfall == LimitKind.DENIED
-          && (denial == null || period.endMs() > denial.resetsAtMs())) {
-        denial =
-            new Answer.Denied(ledger.timeMs(), limit.name(), period.endMs(), false)
-                .of(check.party(), limit.spec().per());
+      if (shortfall == LimitKind.DENIED && period.endMs() > resetsAtMs) {
+        full = limit;
+        resetsAtMs = period.endMs();
       }
     }
-    if (denial != null) {
-      attempt.reply(denial);
+    if (full != null && term.node().usesFormat9() && mayResetAfter(resetsAtMs, account, all)) {
+      return DeniedCheck.offsetOf(full, resetsAtMs);
+    } else if (full != null) {
+      attempt.reply(
+          new Answer.Denied(ledger.timeMs(), full.name(), resetsAtMs, false)
+              .of(check.party(), full.spec().per()));
+      return 0;
     } else if (unsettled) {
       term.refusals().busy(attempt, "busy: other requests of this subject are being decided");
+      return 0;
     }
-    return denial != null || unsettled
-        ? 0
-        : periods.values().stream()
-            .filter(period -> !period.isEndless())
-            .mapToLong(Period::startMs)
-            .reduce(1, Math::max);
+    return periods.values().stream()
+        .filter(period -> !period.isEndless())
+        .mapToLong(Period::startMs)
+        .reduce(1, Math::max);
+  }
+
+  /** Whether any of those that are the workspace's own, and can deny, may do so. */
+  private boolean mayResetAfter(long timeMs, Account account, List<Limit> limits) {
+    return timeMs != Answer.NEVER
+        && limits.stream()
+            .filter(limit -> limit.spec().isPooled() && !limit.spec().soft())
+            .map(limit -> term.periods().find(account, limit.id(), ledger.timeMs()))
+            .anyMatch(period -> period == null || period.endMs() > timeMs);
   }
 
   private @Nullable Answer usage(RangeAttempt attempt, ReadSubject read, Account account) {

@@ -129,7 +129,7 @@ final class ApplyStep {
   /** A split workspace is done once all of its ranges obey the plan. */
   private boolean isDone(Account account) {
     LimitSet limitSet = account.limitSet();
-    return Transition.ofApplied(ChangeRule.of(term.node().usesFormat7()), limitSet, apply.plan())
+    return Transition.ofApplied(ChangeRule.of(term.node().clusterFormat()), limitSet, apply.plan())
             .changesNothing()
         && (account.settledVersion() >= limitSet.version()
             || !apply.plan().equals(limitSet.settings().plan()));

@@ -95,7 +95,7 @@ public final class WorkspaceProposer {
     boolean hasWaited = timeMs == dueMs;
     Transition expected =
         draft.transition(
-            ChangeRule.of(term.node().usesFormat7()),
+            ChangeRule.of(term.node().clusterFormat()),
             account == null ? LimitSet.EMPTY : account.limitSet(),
             timeMs,
             true);

@@ -151,11 +151,18 @@ final class Job {
     if (state == State.OPEN
         && size > held
         && !limits.live().isEmpty()
-        && admittedBy.stream().map(Tally::limit).toList().containsAll(limits.live())
+        && limits.live().stream().allMatch(live -> countsOn(live.terms))
         && lacking(admittedBy, size - held) == 0) {
       holdMore(size - held);
     }
     return size <= held;
+  }
+
+  /** What a limit holds comes off the one that goes on from it, but a soft one bounds nothing. */
+  private boolean countsOn(Terms live) {
+    return admittedBy.stream()
+        .map(tally -> tally.limit().terms)
+        .anyMatch(own -> own.countsLike(live) && (live.soft() || !own.soft()));
   }
 
   private void holdMore(long amount) {

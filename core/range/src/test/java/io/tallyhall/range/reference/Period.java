@@ -189,7 +189,12 @@ final class Period {
   }
 
   long paidBy(Predicate<Source> wanted) {
-    return total(span -> span.parts.keySet().stream().filter(wanted).mapToLong(span::part).sum());
+    return total(
+        span ->
+            span.parts.keySet().stream()
+                .filter(wanted)
+                .mapToLong(source -> span.part(source) - span.pledged(source))
+                .sum());
   }
 
   long total(ToLongFunction<Span> figure) {

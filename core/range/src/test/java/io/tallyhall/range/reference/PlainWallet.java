@@ -184,7 +184,7 @@ final class PlainWallet {
           period.refunded,
           period.total(Span::held),
           period.isFinal);
-      if (period.isFinal) {
+      if (period.isFinal || (period.endMs == Step.NEVER && !period.limit.isLive)) {
         long grants = period.paidBy(it -> it.kind == Source.Kind.PLAIN_GRANT);
         long credit = period.paidBy(it -> it.isBought() || it.kind == Source.Kind.REFUNDED);
         figures.payers(

@@ -1,0 +1,18 @@
+package io.tallyhall.ledger.earlier;
+
+import io.tallyhall.ledger.limits.ChangeRule;
+import io.tallyhall.ledger.limits.Limit;
+
+/** Cluster format 8, of release 0.8. Its other differences are where the rules ask for format 9. */
+class Format8Rules extends EarlyEntryRules {
+
+  @Override
+  public ChangeRule changeRule() {
+    return ChangeRule.FORMAT_7;
+  }
+
+  @Override
+  public boolean standsFor(Limit admitting, Limit live) {
+    return admitting.id() == live.id();
+  }
+}
