@@ -234,6 +234,10 @@ paths:
           in: query
           description: In place of `key_header`, for a random id that only the proxy knows.
           schema: { type: string }
+        - name: quoted
+          in: query
+          description: Which of `workspace`, `subject` and `member` come in double quotes, with commas between. Quotes keep spaces at a name's ends.
+          schema: { type: string }
         - name: unserved
           in: query
           description: With `secret_header`. The proxy has turned that request away, so its charge is refunded, or never made.

@@ -10,6 +10,7 @@ accessLog:
     names:
       StartUTC: keep
       ServiceAddr: keep
+      RetryAttempts: keep
       OriginStatus: keep
       DownstreamStatus: keep
     headers:

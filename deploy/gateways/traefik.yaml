@@ -1,11 +1,18 @@
 # Traefik in front of your application, charging each request. Give it to the file provider, and edit
-# the addresses, the token, the workspace and the way that users sign in. It needs traefik-log.yaml.
+# the addresses, the token, the workspace and the way that users sign in. It needs traefik-log.yaml,
+# and Traefik 3.6 or later.
 http:
   routers:
+    users:
+      # Traefik would refuse a CONNECT itself, after the charge.
+      rule: PathPrefix(`/`) && !Method(`CONNECT`)
+      middlewares: [sign-in]
+
     application:
-      rule: PathPrefix(`/`)
+      parentRefs: [users]
+      # HTTP drops a space at either end of a name, so such a user would be billed as another.
+      rule: HeaderRegexp(`Tallyhall-Subject`, `^\S(.*\S)?$`)
       middlewares:
-        - sign-in
         - application-is-up
         - name-the-charge
         - charge

@@ -15,7 +15,7 @@ import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from http.client import HTTPConnection
+from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -24,7 +24,7 @@ from typing import Any
 import pytest
 
 from rig import PORT, PROXY_PORT, ROOT, Cluster, send, until
-from test_proxies import Echo, ask, proxy, serving
+from test_proxies import Echo, ask, bill_once_settled, proxy, serving
 
 TOKENS = 7
 
@@ -34,6 +34,7 @@ class Model(BaseHTTPRequestHandler):
         self.rfile.read(4)
         self.send_response(200)
         self.send_header("Tallyhall-Tokens", str(TOKENS))
+        self.send_header("Tallyhall-Subject", "the application's")
         self.end_headers()
 
     def log_message(self, *_: Any) -> None:
@@ -47,7 +48,7 @@ class Site:
         self.served = 0
 
     @contextmanager
-    def nginx(self) -> Iterator[None]:
+    def nginx(self, more: dict[str, str] | None = None) -> Iterator[None]:
         log_settings = (ROOT / "deploy/gateways/nginx-log.conf").read_text()
         log_settings = log_settings.replace("/var/log/nginx", str(self.folder))
         with serving(Model) as model:
@@ -55,6 +56,7 @@ class Site:
                 "10.0.1.1:8000": f"127.0.0.1:{model.server_port}",
                 "upstream tallyhall_gate": log_settings.replace("acme", self.workspace)
                 + "upstream tallyhall_gate",
+                **(more or {}),
             }
             with proxy("nginx.conf", self.cluster, self.workspace, edits) as self.master:
                 yield
@@ -183,6 +185,31 @@ def test_kills_under_load_and_an_outage_lose_nothing(site: Site) -> None:
     assert all("no copy was found" in each["why"] for each in site.rejected())
 
 
+def test_nothing_in_the_log_withdraws_a_charge(site: Site) -> None:
+    with site.nginx():
+        site.visit(1)
+    line = json.loads(site.log.read_text())
+    headers = [
+        ("Authorization", f"Bearer {site.cluster.token}"),
+        ("Tallyhall-Workspace", site.workspace),
+        ("Tallyhall-Subject", line["subject"]),
+        ("Tallyhall-Meter", "requests"),
+        ("Id", line["id"]),
+    ]
+    send(site.cluster.connect(), "GET", "/v1/gate?secret_header=Id&unserved=true", headers)
+
+    assert (line["subject"], bill_once_settled(site.cluster, site.workspace)) == ("ann", 1)
+
+
+def test_a_name_that_nginx_has_not_checked_is_not_logged(site: Site) -> None:
+    unchecked = "location /open { proxy_pass http://127.0.0.1:%d; } location @charge {"
+    with serving(Model) as model, site.nginx({"location @charge {": unchecked % model.server_port}):
+        assert ask("victim", path="/open").code == 200
+        until(site.log.read_text)
+
+    assert json.loads(site.log.read_text())["subject"] == "the application's"
+
+
 def test_lines_that_the_cluster_refuses_are_named_and_can_be_billed_later(site: Site) -> None:
     site.append(id="old", time=int(time.time()) - 2 * 86_400, amounts={"tokens": 100})
     site.append(id="early", amounts={"tokens": 10, "images": 1})
@@ -258,6 +285,24 @@ def test_traefik_refunds_nothing_that_the_application_has_got(site: Site) -> Non
             assert codes == [502, 429, 502, 503, 429, 401]
             until(lambda: site.log.read_text().count(keys[0]) == 2)
     assert bill_after_traefiks_refunds(site) == len(keys) == 4
+
+
+def test_traefik_refunds_no_429_that_the_application_cuts_short(site: Site) -> None:
+    class CutShort(Echo):
+        def do_POST(self) -> None:
+            self.rfile.read(4)
+            self.wfile.write(b"HTTP/1.1 429 No\r\nX-Retry-In: 1s\r\nContent-Length: 9\r\n\r\nhalf")
+
+    with serving(CutShort) as application:
+        edits = {
+            "10.0.1.1:8000": f"127.0.0.1:{application.server_port}",
+            "/var/log/traefik": str(site.folder),
+        }
+        with proxy("traefik.yaml", site.cluster, site.workspace, edits):
+            with pytest.raises((HTTPException, OSError)):
+                ask("ann")
+            until(site.log.read_text)
+    assert bill_after_traefiks_refunds(site) == 1
 
 
 def test_a_mistake_stops_it_with_its_cause_and_loses_nothing(site: Site) -> None:

@@ -83,7 +83,8 @@ def proxy(
         folder = Path(temporary)
         folder.chmod(0o755)
         digest = base64.b64encode(hashlib.sha1(b"secret").digest()).decode()
-        (folder / "users").write_text(f"ann:{{SHA}}{digest}\nbob:{{SHA}}{digest}\n")
+        users = ("ann", "bob", "ann ", "ann\t", '"ann"')
+        (folder / "users").write_text("".join(f"{user}:{{SHA}}{digest}\n" for user in users))
         (folder / "users").chmod(0o644)
         (folder / "ca.pem").write_bytes(cluster.ca.read_bytes())
         edits = {
@@ -151,6 +152,25 @@ def test_a_users_own_headers_change_nothing(cluster: Cluster, workspace: str, na
     assert [answer.code for answer in answers] == [200, 200, 200]
     assert "theirs" not in answers[0].json()["all"]
     assert cluster.usage(f"{workspace}/subjects/ann")["each"]["in_window"] == 3
+
+
+@each_proxy
+def test_no_name_is_billed_as_another(cluster: Cluster, workspace: str, name: str) -> None:
+    with proxy(name, cluster, workspace):
+        codes = [ask(user).code for user in ("ann ", '"ann"', "ann\t")]
+
+    assert codes == ([200, 200, 503] if name == "nginx.conf" else [404, 200, 404])
+    assert cluster.bill(workspace) == codes.count(200)
+    assert cluster.usage(f"{workspace}/subjects/ann")["each"]["in_window"] == 0
+
+
+@each_proxy
+def test_a_connect_is_not_billed(cluster: Cluster, workspace: str, name: str) -> None:
+    basic = [("Authorization", "Basic " + base64.b64encode(b"ann:secret").decode())]
+    with proxy(name, cluster, workspace):
+        user = HTTPConnection("127.0.0.1", PROXY_PORT)
+        assert send(user, "CONNECT", f"127.0.0.1:{PROXY_PORT}", basic).code >= 400
+    assert cluster.bill(workspace) == 0
 
 
 @each_proxy

@@ -3,6 +3,7 @@ package io.tallyhall.cli.accesslog;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.api.Rules;
 
 /** Traefik names the fields of its log itself. Its lines only ever ask for a refund. */
 final class TraefikLine {
@@ -25,11 +26,18 @@ final class TraefikLine {
 
   /**
    * Traefik tries a request again only if it has sent nothing, and deploy/gateways/traefik.yaml
-   * refuses that second try. So it has chosen a server, and its 429 is not that server's.
+   * refuses that second try. Only the retry proves it: a server's own 429 that is cut short is
+   * logged without an origin's status too.
    */
   private static boolean wasNeverSent(JsonNode fields) {
-    return fields.has("ServiceAddr")
-        && fields.path("DownstreamStatus").asInt() == TOO_MANY_REQUESTS
-        && fields.path("OriginStatus").asInt(TOO_MANY_REQUESTS) != TOO_MANY_REQUESTS;
+    if (!fields.has("ServiceAddr")
+        || fields.path("DownstreamStatus").asInt() != TOO_MANY_REQUESTS
+        || fields.path("OriginStatus").asInt(TOO_MANY_REQUESTS) == TOO_MANY_REQUESTS) {
+      return false;
+    }
+    Rules.check(
+        fields.has("RetryAttempts"),
+        "the request may have been served, so it is not refunded; have Traefik log RetryAttempts");
+    return fields.path("RetryAttempts").asInt() > 0;
   }
 }

@@ -313,9 +313,13 @@ public final class Cluster implements ReplicaListener {
         });
   }
 
-  /** Gives the settings with the reasons to think them current, several times a second. */
+  /**
+   * Gives the settings with the reasons to think them current, several times a second. A node that
+   * was removed has none, since no revocation waits for it.
+   */
   public void watchKnownSettings(Consumer<KnownSettings> listener) {
-    base.trust.watch(listener);
+    base.trust.watch(
+        known -> listener.accept(member != null && member.wasRemoved() ? known.doubted() : known));
   }
 
   /** Gives the routes that this node's callers should hear of unasked. */

@@ -177,6 +177,25 @@ class SettingsTrustTest {
   }
 
   @Test
+  void aRemovedNodeThatStartsAgainDoesNotTrustItsCopy() {
+    TestCluster cluster = withToken(4);
+    TestNode asked = cluster.node("n4");
+    TestNode removed = cluster.node("n1");
+    cluster.admin(asked, new AdminRequest.Drain("n1", false), Done.class);
+    cluster.await("the drain", 60_000, () -> removed.cluster.replicas().all().isEmpty());
+    cluster.run(5_000);
+    removed.kill();
+    cluster.admin(asked, new AdminRequest.Remove("n1"), Done.class);
+
+    removed.start();
+    Watcher watcher = new Watcher(removed);
+    for (int second = 0; second < 15; second++) {
+      cluster.run(1_000);
+      assertThat(watcher.trusts()).isFalse();
+    }
+  }
+
+  @Test
   void aRevocationIsSavedAtOnce() {
     TestCluster cluster = withToken(3);
     set(cluster, null);

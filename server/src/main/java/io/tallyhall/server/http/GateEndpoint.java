@@ -33,12 +33,14 @@ final class GateEndpoint {
   private static final List<CharSequence> HEADERS =
       List.of(WORKSPACE, METER, SUBJECT, AMOUNT, MEMBER, EpochHeader.NAME);
 
+  private static final List<String> QUOTABLE = List.of("workspace", "subject", "member");
+
   private GateEndpoint() {}
 
   static void addTo(Routes routes, Gateways gateways, Metrics metrics) {
     Consumer<Status> counter = metrics.gatewayCalls("http");
     routes.add(
-        "GET /v1/gate?deny&key_header&secret_header&unserved",
+        "GET /v1/gate?deny&key_header&secret_header&unserved&quoted",
         GateEndpoint::refuse,
         call -> {
           HttpResponseStatus denial = denialCode(call.query("deny"));
@@ -75,14 +77,41 @@ final class GateEndpoint {
     String meter = required(headers, METER);
     Rules.checkName(METER.toString(), meter);
     String written = optional(headers, AMOUNT);
-    long amount = written == null ? 1 : TextForms.parseWhole(AMOUNT.toString(), written);
+    Rules.check(
+        written == null || TextForms.isDigits(written),
+        "Tallyhall-Amount must be a whole number, written in digits");
+    long amount = written == null ? 1 : Long.parseLong(written);
     Rules.checkAmount(AMOUNT.toString(), amount);
+    List<String> quoted = quotedNames(call.query("quoted"));
+    String workspace = name(headers, WORKSPACE, quoted.contains("workspace"));
+    if (workspace == null) {
+      throw missing(WORKSPACE);
+    }
     return new GateCall(
         unserved ? GateCall.Kind.WITHDRAWAL : GateCall.Kind.CHARGE,
-        required(headers, WORKSPACE),
-        Party.of(optional(headers, SUBJECT), optional(headers, MEMBER)),
+        workspace,
+        Party.of(
+            name(headers, SUBJECT, quoted.contains("subject")),
+            name(headers, MEMBER, quoted.contains("member"))),
         Amounts.of(meter, amount),
         requestId(call, unserved));
+  }
+
+  private static List<String> quotedNames(@Nullable String given) {
+    List<String> names = given == null ? List.of() : List.of(given.split(",", -1));
+    Rules.check(QUOTABLE.containsAll(names), "quoted may list only workspace, subject and member");
+    return names;
+  }
+
+  /** Quotes keep the spaces at its ends. Nothing is escaped in them, since a proxy could not. */
+  private static @Nullable String name(HttpHeaders headers, AsciiString header, boolean isQuoted) {
+    String value = only(headers, header);
+    if (value == null || !isQuoted) {
+      return checked(header, value);
+    } else if (value.length() < 2 || !value.startsWith("\"") || !value.endsWith("\"")) {
+      throw new InvalidRequestException(header + " must be in double quotes, as quoted says");
+    }
+    return value.length() == 2 ? null : checked(header, value.substring(1, value.length() - 1));
   }
 
   private static @Nullable String requestId(HttpCall call, boolean unserved) {
@@ -119,13 +148,28 @@ final class GateEndpoint {
   private static String required(HttpHeaders headers, CharSequence name) {
     String value = optional(headers, name);
     if (value == null) {
-      throw new InvalidRequestException("the header " + name + " is required");
+      throw missing(name);
+    }
+    return value;
+  }
+
+  private static InvalidRequestException missing(CharSequence name) {
+    return new InvalidRequestException("the header " + name + " is required");
+  }
+
+  private static @Nullable String optional(HttpHeaders headers, CharSequence name) {
+    return checked(name, only(headers, name));
+  }
+
+  private static @Nullable String checked(CharSequence name, @Nullable String value) {
+    if (value != null) {
+      Rules.checkText(name.toString(), value);
     }
     return value;
   }
 
   /** A second value may be a user's, which the proxy has failed to take out. */
-  private static @Nullable String optional(HttpHeaders headers, CharSequence name) {
+  private static @Nullable String only(HttpHeaders headers, CharSequence name) {
     Iterator<String> values = headers.valueStringIterator(name);
     if (!values.hasNext()) {
       return null;
@@ -134,7 +178,6 @@ final class GateEndpoint {
     if (values.hasNext()) {
       throw new InvalidRequestException(name + " must be given only once");
     }
-    Rules.checkText(name.toString(), value);
     return value;
   }
 

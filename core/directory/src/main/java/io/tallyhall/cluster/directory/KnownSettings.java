@@ -20,6 +20,10 @@ public record KnownSettings(
   /** Longer than a failover, so that one costs no caller its token. */
   private static final long TRUST_MILLIS = 10_000;
 
+  public KnownSettings doubted() {
+    return new KnownSettings(values, NEVER, NEVER, confirmSoon);
+  }
+
   public boolean isTrusted(long nowMillis) {
     return nowMillis - trustedAtMillis <= TRUST_MILLIS;
   }
