@@ -253,7 +253,10 @@ paths:
               schema: { type: string, examples: ['"rate";r=412;t=37'] }
           content: { application/json: { schema: { $ref: "#/components/schemas/Allowed" } } }
         "202":
-          description: "`unknown`, with `unserved`: this node will see to it that the request is not billed"
+          description: "`unknown`, with `unserved`: the cluster has decided that the request is not billed"
+          content: { application/json: { schema: { $ref: "#/components/schemas/Undecided" } } }
+        "500":
+          description: "`unknown`, with `unserved`: the withdrawal waits on this node's disk alone, so send it to another too"
           content: { application/json: { schema: { $ref: "#/components/schemas/Undecided" } } }
         "403":
           description: "`denied`, with `deny=403`; or else `forbidden`"

@@ -14,7 +14,7 @@ os.environ["SLOTS"] = "5"
 from harness import PORT, eventually, first_range, put, require, settle, tallyhall, usage, verdict
 from operator_kit import CONTROL, kill, log, process, start, url, wait
 
-from withdrawals_kit import gate
+from withdrawals_kit import TAKEN, gate
 
 SLOTS = range(5)
 
@@ -61,5 +61,5 @@ eventually(lambda: usage(well)["refunded"] == 100, 300)
 refunded, given_up = usage(well)["refunded"], sum("Gave up" in line for line in log(0))
 verdict(
     f"{refunded} of 100 refunded after {time.time() - began:.0f} s; {given_up} given up; {codes}",
-    refunded != 100 or given_up or codes != {202},
+    refunded != 100 or given_up or not codes <= TAKEN,
 )

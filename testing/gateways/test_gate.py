@@ -54,7 +54,7 @@ def test_only_its_secret_withdraws_a_charge(cluster: Cluster, workspace: str) ->
         return gate(cluster, workspace, [*ANN, ("Id", secret)], "?secret_header=Id" + more)
 
     def withdraw(secret: str) -> None:
-        assert call(secret, "&unserved=true").code == 202
+        until(lambda: call(secret, "&unserved=true").code == 202)
         until(lambda: cluster.metric("gateway_follow_ups") == 0)
 
     [key] = {call("s1").headers["Tallyhall-Key"] for _ in range(2)}
@@ -67,6 +67,18 @@ def test_only_its_secret_withdraws_a_charge(cluster: Cluster, workspace: str) ->
     assert cluster.bill(workspace) == 0
 
 
+def test_a_withdrawal_is_made_by_its_202_whatever_amount_it_repeats(
+    cluster: Cluster, workspace: str
+) -> None:
+    for amount, code in ("2", 200), ("9", 429):
+        secret = [*ANN, ("Id", amount)]
+        charge = [*secret, ("Tallyhall-Amount", amount)]
+        assert gate(cluster, workspace, charge, "?secret_header=Id").code == code
+        path = "?secret_header=Id&unserved=true"
+        until(lambda: gate(cluster, workspace, secret, path).code == 202)  # noqa: B023
+        assert cluster.bill(workspace) == 0
+
+
 def test_withdrawals_outlast_an_outage_with_tokens_in_doubt_and_a_restart(
     cluster: Cluster, workspace: str
 ) -> None:
@@ -75,9 +87,9 @@ def test_withdrawals_outlast_an_outage_with_tokens_in_doubt_and_a_restart(
 
     assert [call(secret) for secret in ("early", "in doubt", "served")] == [200] * 3
     with cluster.paused(1, 2):
-        assert call("early", "&unserved=true") == 202
+        assert call("early", "&unserved=true") == 500
         until(cluster.doubts_tokens)
-        assert call("in doubt", "&unserved=true") == 202
+        assert call("in doubt", "&unserved=true") == 500
         wrong = [("Authorization", "Bearer wrong"), ("Tallyhall-Workspace", workspace), *ANN]
         path = "/v1/gate?secret_header=Id&unserved=true"
         assert send(cluster.connect(), "GET", path, [*wrong, ("Id", "served")]).code == 503

@@ -10,7 +10,7 @@ import select
 import socket
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -325,6 +325,27 @@ def test_nginx_takes_a_withdrawal_past_a_node_that_stays_frozen(cluster: Cluster
         with proxy("nginx.conf", cluster, "acme", edits):
             assert ask("ann").code == 503
     assert withdrawn.is_set()
+
+
+def test_nginx_leaves_an_undecided_withdrawal_with_every_node(cluster: Cluster) -> None:
+    stored = []
+
+    class Undecided(BaseHTTPRequestHandler):
+        def do_HEAD(self) -> None:
+            if "unserved=true" in self.path:
+                stored.append(self.connection.getsockname()[1])
+            self.send_error(500 if "unserved=true" in self.path else 504)
+
+    with ExitStack() as stack:
+        edits = {}
+        for node in (1, 2, 3):
+            gate = stack.enter_context(serving(Undecided))
+            gate.socket = cluster.as_a_node().wrap_socket(gate.socket, server_side=True)
+            edits[f"10.0.0.{node}:7400"] = f"127.0.0.1:{gate.server_port}"
+        with proxy("nginx.conf", cluster, "acme", edits):
+            assert ask("ann").code == 503
+    assert len(set(stored)) == 3
+    assert len(stored) <= 6
 
 
 def test_nginx_passes_over_a_node_that_cannot_decide(cluster: Cluster, workspace: str) -> None:

@@ -1,4 +1,4 @@
-"""A withdrawal that got 202 is refunded, or logged with its key and amounts (GW6, GW9).
+"""A withdrawal that a node has stored is refunded, or logged with its key and amounts (GW6, GW9).
 
 A node takes 50 withdrawals while its peers are down, and is killed. One character of each of its files
 in follow-ups/ then changes. With CONTROL=1 none does.
@@ -29,7 +29,7 @@ cluster = Cluster("300m", "--", "--warm-up-seconds=0")
 put("acme", 1000, "lifetime")
 require(eventually(lambda: gate("") == {200}, 30), "not charged")
 cluster.kill(1, 2)
-require(gate("&unserved=true") == {202}, "not withdrawn")
+require(gate("&unserved=true") == {500}, "not stored")
 cluster.kill(0)
 folder = Path(cluster.nodes[0]["data"]) / "follow-ups"
 for file in [] if CONTROL else folder.glob("*.calls"):

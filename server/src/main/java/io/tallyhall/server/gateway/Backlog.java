@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +50,9 @@ public final class Backlog {
 
   private final Map<Request.Decide, Unwritten> unwritten = new ConcurrentHashMap<>();
   private final long mostUnwritten;
+
+  /** The workspaces whose last follow-up stayed undecided. It is emptied with the ring. */
+  private final Set<String> stalled = ConcurrentHashMap.newKeySet();
 
   /** For a file, and the least for a pass, which has under twice as many. */
   private final int batchSize;
@@ -91,7 +95,20 @@ public final class Backlog {
         call.request(), _ -> new Unwritten(call, new CompletableFuture<>()));
   }
 
-  private void strikeOff(FollowUp call) {
+  boolean isStalled(String workspace) {
+    return stalled.contains(workspace);
+  }
+
+  void noteStall(String workspace, boolean isStalled) {
+    if (isStalled) {
+      stalled.add(workspace);
+    } else {
+      stalled.remove(workspace);
+    }
+  }
+
+  /** For a call that has been stored or has ended. */
+  void strikeOff(FollowUp call) {
     Unwritten was = unwritten.remove(call.request());
     if (was != null) {
       was.safe.complete(null);
@@ -142,6 +159,8 @@ public final class Backlog {
     }
     if (pass == null && files.count() > 0) {
       pass = begin(cluster);
+    } else if (calls() == 0) {
+      stalled.clear();
     }
   }
 
@@ -156,12 +175,20 @@ public final class Backlog {
       } catch (NoSuchFileException | RuntimeException e) {
         abandoned.increment();
         log.error("The gateways' calls in {} are lost, since it is damaged or gone", file, e);
-        read.add(file);
+        setAside(file);
       } catch (IOException e) {
         warnOnceAMinute(e);
       }
     }
     return tryOnce(read, stored, stored, cluster);
+  }
+
+  private void setAside(Path file) {
+    try {
+      files.setAside(file);
+    } catch (IOException e) {
+      warnOnceAMinute(e);
+    }
   }
 
   private Pass tryOnce(

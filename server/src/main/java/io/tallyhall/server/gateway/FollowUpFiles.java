@@ -1,21 +1,17 @@
 package io.tallyhall.server.gateway;
 
-import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.server.runtime.DurableFiles;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import java.util.zip.CRC32C;
 
 /** A ring of files, each with a batch of follow-ups. One thread at a time may change it. */
 final class FollowUpFiles {
@@ -69,12 +65,7 @@ final class FollowUpFiles {
   List<FollowUp> read(Path file) throws IOException {
     Size size = ring.getOrDefault(file, new Size(0, 0));
     putLast(file, size);
-    var in = new ByteReader(Base64.getDecoder().decode(Files.readAllBytes(file)));
-    byte[] content = in.bytes();
-    if (in.fixed64() != checksum(content)) {
-      throw new IllegalArgumentException("its checksum is wrong");
-    }
-    List<FollowUp> batch = new ByteReader(content).list(FollowUp::read);
+    List<FollowUp> batch = FollowUpText.read(Files.readAllBytes(file));
     putLast(file, new Size(size.bytes, batch.size()));
     return batch;
   }
@@ -99,6 +90,14 @@ final class FollowUpFiles {
     }
   }
 
+  /** Takes a damaged file out of the ring, and keeps it for a person to look at. */
+  void setAside(Path file) throws IOException {
+    forget(file);
+    if (Files.exists(file)) {
+      Files.move(file, file.resolveSibling(file.getFileName() + ".damaged"));
+    }
+  }
+
   /** At a stop, calls can wait in memory no longer, so they may take the disk's last room. */
   void noteLastChance() {
     isLastChance = true;
@@ -116,9 +115,7 @@ final class FollowUpFiles {
   }
 
   private void write(List<FollowUp> batch) throws IOException {
-    byte[] content = new ByteWriter().list(batch, FollowUp::write).toArray();
-    byte[] checked = new ByteWriter().bytes(content).fixed64(checksum(content)).toArray();
-    String text = Base64.getEncoder().encodeToString(checked);
+    String text = FollowUpText.of(batch);
     Path file = DurableFiles.createFolder(folder).resolve(UUID.randomUUID() + SUFFIX);
     try {
       DurableFiles.replace(file, text);
@@ -137,11 +134,5 @@ final class FollowUpFiles {
   private void forget(Path file) {
     putLast(file, new Size(0, 0));
     ring.remove(file);
-  }
-
-  private static long checksum(byte[] content) {
-    var sum = new CRC32C();
-    sum.update(content);
-    return sum.getValue();
   }
 }

@@ -1,7 +1,6 @@
 package io.tallyhall.server.gateway;
 
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.util.ArrayDeque;
@@ -11,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Tries each of some follow-ups at most once, on one I/O thread. It takes a few seconds at most.
@@ -22,6 +23,10 @@ final class FollowUpTries {
 
   /** Under way for one workspace. A refund is costly, and follows a slow spell. */
   static final int WINDOW = 64;
+
+  /** The refund of a key that has billed nothing is a conflict, and 0.7.0 also stored records. */
+  private static final Set<Status> NEEDS_NO_MORE =
+      Set.of(Status.ALLOWED, Status.DENIED, Status.VOIDED, Status.CONFLICT, Status.COMMITTED);
 
   private final ClusterLink cluster;
   private final Backlog backlog;
@@ -42,6 +47,14 @@ final class FollowUpTries {
     var tries = new FollowUpTries(cluster, backlog);
     cluster.after(0, () -> tries.begin(calls));
     return tries.result;
+  }
+
+  /**
+   * Tries one call at once. It gives a retry, a refusal, or {@link Gate#WITHDRAWN} if nothing stays
+   * billed.
+   */
+  static void now(FollowUp call, ClusterLink cluster, Backlog backlog, Consumer<Answer> outcome) {
+    new FollowUpTries(cluster, backlog).send(call, call, call.dated(), outcome);
   }
 
   private void begin(Collection<FollowUp> calls) {
@@ -65,7 +78,7 @@ final class FollowUpTries {
       senderEnded();
     } else {
       FollowUp call = line.remove();
-      send(call, call, call.dated(), () -> cluster.after(0, () -> sendNext(line)));
+      send(call, call, call.dated(), _ -> cluster.after(0, () -> sendNext(line)));
     }
   }
 
@@ -73,12 +86,12 @@ final class FollowUpTries {
     return cluster.monotonicMs() < endsAtMs;
   }
 
-  private void send(FollowUp call, FollowUp step, Request.Decide request, Runnable then) {
+  private void send(FollowUp call, FollowUp step, Request.Decide request, Consumer<Answer> then) {
     cluster.send(
         request,
         this::isSending,
         answer -> {
-          if (answer.status() == Status.ALLOWED && !request.amounts().isZero()) {
+          if (mayBeBilled(request, answer)) {
             send(call, step.asRefund(), step.asRefund().request(), then);
           } else if (answer.status() == Status.TOO_OLD
               && request.finishOnly()
@@ -87,22 +100,32 @@ final class FollowUpTries {
             // This node's clock may be slow, and the charge still on its way.
             send(call, step, step.request(), then);
           } else if (answer instanceof Answer.Retry) {
+            backlog.noteStall(request.workspace(), true);
             left.putLast(call, step);
-            then.run();
+            then.accept(answer);
           } else {
+            backlog.noteStall(request.workspace(), false);
             left.remove(call);
-            count(step, answer);
-            then.run();
+            then.accept(conclude(step, answer));
           }
         });
   }
 
-  private void count(FollowUp step, Answer answer) {
+  /** A withdrawal's secret shows that its sender made the charge, whatever amounts it repeats. */
+  private static boolean mayBeBilled(Request.Decide request, Answer answer) {
+    return request.finishOnly()
+        && (answer.status() == Status.MISMATCH
+            || (answer.status() == Status.ALLOWED && !request.amounts().isZero()));
+  }
+
+  private Answer conclude(FollowUp step, Answer answer) {
     if (answer instanceof Answer.Refunded refund) {
       backlog.refunded.add(refund.replayed() ? 0 : 1);
-    } else if (answer.status() != Status.COMMITTED && step.request().op() != Op.CHARGE) {
+    } else if (!NEEDS_NO_MORE.contains(answer.status())) {
       backlog.abandon(step, "its answer is " + answer.status());
+      return answer;
     }
+    return Gate.WITHDRAWN;
   }
 
   private void senderEnded() {

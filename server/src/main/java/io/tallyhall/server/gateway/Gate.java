@@ -27,10 +27,12 @@ public final class Gate {
       unknown("the call is not known to be done, and this node has no room to keep it");
   private static final Answer NOT_STORED =
       unknown("this node has neither finished nor stored the call; send it to another");
-  public static final Answer WITHDRAWN = unknown("this node will refund whatever was charged");
+  public static final Answer WITHDRAWN = unknown("whatever was charged has been refunded");
+  public static final Answer STORED =
+      unknown("the refund is not decided, and waits on this node's disk; send it to another too");
 
   /** Less than the shipped settings let a proxy wait. */
-  static final long MOST_WAIT_FOR_DISK_MS = 2_500;
+  static final long MOST_WAIT_MS = 2_500;
 
   private final ClusterLink cluster;
   private final Backlog backlog;
@@ -91,17 +93,40 @@ public final class Gate {
   }
 
   /**
-   * Sees to it that a charge is not billed. It says {@link #WITHDRAWN} once no kill can stop that.
+   * Sees to it that a charge is not billed. It says {@link #WITHDRAWN} only once the cluster has
+   * decided that, since this node's disk may be lost. Otherwise it says {@link #STORED} once no
+   * kill can stop it.
    */
   public void withdraw(Request.Decide charge, Consumer<Answer> done) {
-    CompletableFuture<Void> safe = backlog.add(FollowUp.withdrawing(charge));
+    FollowUp call = FollowUp.withdrawing(charge);
+    CompletableFuture<Void> safe = backlog.add(call);
     if (safe == null) {
       done.accept(GIVEN_UP);
       return;
     }
-    CompletableFuture<Answer> told = safe.thenApply(_ -> WITHDRAWN);
-    cluster.after(MOST_WAIT_FOR_DISK_MS, () -> told.complete(NOT_STORED));
+    var told = new CompletableFuture<Answer>();
     var _ = told.thenAccept(answer -> cluster.after(0, () -> done.accept(answer)));
+    cluster.after(MOST_WAIT_MS, () -> told.complete(safe.isDone() ? STORED : NOT_STORED));
+    if (backlog.isStalled(charge.workspace())) {
+      tellOnceStored(safe, told);
+      return;
+    }
+    FollowUpTries.now(
+        call,
+        cluster,
+        backlog,
+        outcome -> {
+          if (outcome instanceof Answer.Retry && !outcome.equals(WITHDRAWN)) {
+            tellOnceStored(safe, told);
+          } else {
+            told.complete(outcome);
+            backlog.strikeOff(call);
+          }
+        });
+  }
+
+  private static void tellOnceStored(CompletableFuture<Void> safe, CompletableFuture<Answer> told) {
+    var _ = safe.thenRun(() -> told.complete(STORED));
   }
 
   /** Gives every unfinished charge to the backlog. None of them is called allowed later. */

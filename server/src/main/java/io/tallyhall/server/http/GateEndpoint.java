@@ -191,6 +191,9 @@ final class GateEndpoint {
     if (told.answer().equals(Gate.WITHDRAWN)) {
       // The proxy need not try another node.
       return response.setStatus(HttpResponseStatus.ACCEPTED);
+    } else if (told.answer().equals(Gate.STORED)) {
+      // Of the codes at which nginx can try another node, this one says nothing else.
+      return response.setStatus(HttpResponseStatus.INTERNAL_SERVER_ERROR);
     }
     return told.answer().status() == Status.DENIED ? response.setStatus(denial) : response;
   }

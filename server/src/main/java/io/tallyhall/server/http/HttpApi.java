@@ -18,6 +18,7 @@ public final class HttpApi {
   final RunningNode node;
   final Tokens tokens;
   final Metrics metrics;
+  final IfServingHeader ifServing;
   final CallerBalance balance;
   public final Gateways gateways;
 
@@ -32,6 +33,7 @@ public final class HttpApi {
     this.node = node;
     this.tokens = tokens;
     this.metrics = metrics;
+    ifServing = new IfServingHeader(node, tokens);
     metrics.gauge("http_body_bytes", "Heap for large bodies of running requests", bodies::taken);
     DecisionEndpoints.addTo(routes);
     WorkspaceEndpoints.addTo(routes, node);

@@ -1,5 +1,6 @@
 package io.tallyhall.server.gateway;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -102,6 +104,13 @@ class GateTest {
 
   private void withdraw(String workspace, String key) {
     gate.withdraw(Decide.charge(workspace, key, ONE), told::add);
+    refuseItsFirstTry();
+  }
+
+  private void refuseItsFirstTry() {
+    while (!cluster.unanswered.isEmpty()) {
+      cluster.answer(BUSY);
+    }
   }
 
   private void withdrawAndFlush(String workspace, int count) {
@@ -174,13 +183,13 @@ class GateTest {
   }
 
   @Test
-  void aWithdrawalIsAcceptedOnlyOnceAKillCannotLoseIt() throws IOException {
+  void aWithdrawalIsCalledStoredOnlyOnceAKillCannotLoseIt() throws IOException {
     withdraw("acme", "k");
     cluster.pass(100);
     assertThat(told).isEmpty();
     backlog.flush();
     cluster.pass(0);
-    assertThat(told).containsExactly(Gate.WITHDRAWN);
+    assertThat(told).containsExactly(Gate.STORED);
     startNode(3);
 
     assertThat(finishAll()).containsExactly("k");
@@ -188,10 +197,68 @@ class GateTest {
   }
 
   @Test
+  void aWithdrawalIsConfirmedOnlyOnceNoDiskIsNeededForIt() {
+    gate.withdraw(Decide.charge("acme", "k", ONE), told::add);
+    backlog.flush();
+    cluster.answer(ALLOWED);
+    assertThat(told).isEmpty();
+    runWithoutTheDisk(1, this::decide);
+
+    assertThat(told).containsExactly(Gate.WITHDRAWN);
+    assertThat(refunded).containsExactly("k");
+  }
+
+  @Test
+  void aWithdrawalWithOtherAmountsRefundsAllTheSame() {
+    gate.withdraw(Decide.charge("acme", "k", Amounts.of("requests", 0)), told::add);
+    run(1, call -> call.finishOnly() ? new Answer.Refused(Status.MISMATCH, "") : decide(call));
+
+    assertThat(told).containsExactly(Gate.WITHDRAWN);
+    assertThat(refunded).containsExactly("k");
+  }
+
+  @Test
+  void aWithdrawalThatIsRefusedSaysSoAndIsCounted() {
+    var refusal = new Answer.Refused(Status.INVALID, "");
+    gate.withdraw(Decide.charge("acme", "k", ONE), told::add);
+    cluster.answer(refusal);
+
+    assertThat(told).containsExactly(refusal);
+    assertThat(List.of(backlog.abandoned.sum(), backlog.calls())).containsExactly(1L, 0L);
+  }
+
+  @Test
+  void onlyWhileAWorkspaceStallsItsWithdrawalsWaitForTheDiskAlone() {
+    withdrawAndFlush("acme", 1);
+    gate.withdraw(Decide.charge("acme", "in the stall", ONE), told::add);
+    assertThat(cluster.unanswered).isEmpty();
+    finishAll();
+    gate.withdraw(Decide.charge("acme", "afterwards", ONE), told::add);
+    run(1, this::decide);
+
+    assertThat(told).containsExactly(Gate.STORED, Gate.STORED, Gate.WITHDRAWN);
+  }
+
+  @Test
+  void noChangedByteAndNoLostEndCostsAFileItsCalls() {
+    var calls = List.of(FollowUp.withdrawing(Decide.charge("acme", "k", ONE)));
+    byte[] text = FollowUpText.of(calls).getBytes(US_ASCII);
+    for (int at = 0; at < text.length; at++) {
+      for (int value = 0; value < 256; value++) {
+        byte[] damaged = text.clone();
+        damaged[at] = (byte) value;
+        assertThat(FollowUpText.read(damaged)).isEqualTo(calls);
+      }
+      assertThat(FollowUpText.read(Arrays.copyOf(text, Math.max(at, text.length / 2))))
+          .isEqualTo(calls);
+    }
+  }
+
+  @Test
   void withAStuckDiskANodeSendsTheProxyOnAndStillTriesFromMemory() {
     withdraw("acme", "k");
     runWithoutTheDisk(5, _ -> BUSY);
-    assertThat(told).hasSize(1).doesNotContain(Gate.WITHDRAWN);
+    assertThat(told).hasSize(1).doesNotContain(Gate.WITHDRAWN, Gate.STORED);
     runWithoutTheDisk(5, this::decide);
 
     assertThat(refunded).containsExactly("k");
@@ -204,7 +271,7 @@ class GateTest {
     withdrawAndFlush("acme", 8);
 
     assertThat(backlog.abandoned.sum()).isEqualTo(5);
-    assertThat(told).hasSize(5).doesNotContain(Gate.WITHDRAWN);
+    assertThat(told).hasSize(5).doesNotContain(Gate.WITHDRAWN, Gate.STORED);
     assertThat(finishAll()).hasSize(3);
   }
 
@@ -274,7 +341,8 @@ class GateTest {
       String key = "k" + i;
       gate.withdraw(
           Decide.charge("w" + i % 3, key, ONE),
-          answer -> accepted.add(answer.equals(Gate.WITHDRAWN) ? key : "k0"));
+          answer ->
+              accepted.add(List.of(Gate.WITHDRAWN, Gate.STORED).contains(answer) ? key : "k0"));
       if (i > 0 && random.nextInt(10) == 0) {
         startNode(3);
       } else {
@@ -325,16 +393,18 @@ class GateTest {
   }
 
   @Test
-  void aDamagedFileIsCountedAndStopsNoOther() throws IOException {
+  void aFileThatIsDamagedTwiceIsCountedAndKeptAndStopsNoOther() throws IOException {
     withdrawAndFlush("acme", 2);
     try (var files = Files.list(folder)) {
       Path file = files.findAny().orElseThrow();
       byte[] text = Files.readAllBytes(file);
       text[20] = (byte) (text[20] == 'Y' ? 'Z' : 'Y');
+      text[text.length / 2 + 20] = text[20];
       Files.write(file, text);
     }
 
     assertThat(finishAll()).hasSize(1);
+    assertThat(folder).isDirectoryContaining("glob:**.calls.damaged");
     assertThat(backlog.abandoned.sum()).isEqualTo(1);
   }
 
