@@ -10,7 +10,6 @@ accessLog:
     names:
       StartUTC: keep
       ServiceAddr: keep
-      RetryAttempts: keep
       OriginStatus: keep
       DownstreamStatus: keep
     headers:
@@ -18,3 +17,5 @@ accessLog:
       names:
         Tallyhall-Workspace: keep
         Tallyhall-Key: keep
+        Tallyhall-Served: keep
+        X-Retry-In: keep

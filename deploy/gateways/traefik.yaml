@@ -19,6 +19,7 @@ http:
         - hide-the-token
         - try-again-if-unsent
         - refuse-a-second-try
+        - mark-as-served
       service: application
 
   middlewares:
@@ -82,6 +83,12 @@ http:
         period: 1m
         sourceCriterion:
           requestHeaderName: Tallyhall-Key
+
+    # Nothing else in the log tells that 429 from one of the application's that is cut short.
+    mark-as-served:
+      headers:
+        customResponseHeaders:
+          Tallyhall-Served: "true"
 
   services:
     application:

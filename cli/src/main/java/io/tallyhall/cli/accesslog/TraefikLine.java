@@ -26,18 +26,19 @@ final class TraefikLine {
 
   /**
    * Traefik tries a request again only if it has sent nothing, and deploy/gateways/traefik.yaml
-   * refuses that second try. Only the retry proves it: a server's own 429 that is cut short is
-   * logged without an origin's status too.
+   * refuses that second try. A server's own 429 that is cut short is logged without an origin's
+   * status too, so only the headers tell them apart.
    */
   private static boolean wasNeverSent(JsonNode fields) {
     if (!fields.has("ServiceAddr")
+        || fields.has("downstream_Tallyhall-Served")
         || fields.path("DownstreamStatus").asInt() != TOO_MANY_REQUESTS
         || fields.path("OriginStatus").asInt(TOO_MANY_REQUESTS) == TOO_MANY_REQUESTS) {
       return false;
     }
     Rules.check(
-        fields.has("RetryAttempts"),
-        "the request may have been served, so it is not refunded; have Traefik log RetryAttempts");
-    return fields.path("RetryAttempts").asInt() > 0;
+        fields.has("downstream_X-Retry-In"),
+        "the request may have been served, so it is not refunded; use this release's settings for Traefik");
+    return true;
   }
 }

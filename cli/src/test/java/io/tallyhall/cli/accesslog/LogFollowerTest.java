@@ -320,7 +320,7 @@ class LogFollowerTest {
       value = {
         "GET / 200|JSON",
         "[]|JSON object",
-        "{'time':1800000000,'DownstreamStatus':429,'OriginStatus':0,'ServiceAddr':'a'}|RetryAttempts",
+        "{'time':1800000000,'DownstreamStatus':429,'OriginStatus':0,'ServiceAddr':'a'}|settings for Traefik",
         "{'id':'a','time':1800000000,'workspace':'w','amounts':{'t':1}} x|JSON",
         "{'id':'a','time':1800000000,'workspace':'w','amounts':{'t':1,'t':0}}|each field once",
         "{'id':'a','time':1800000000,'workspace':'w','subjet':'s','amounts':{'t':1}}|only the fields",
@@ -406,9 +406,9 @@ class LogFollowerTest {
       delimiter = '|',
       quoteCharacter = '`',
       value = {
-        "'DownstreamStatus':429,'OriginStatus':0,'ServiceAddr':'a','RetryAttempts':1|1",
-        "'DownstreamStatus':429,'OriginStatus':0,'ServiceAddr':'a','RetryAttempts':0|0",
-        "'DownstreamStatus':429,'OriginStatus':502,'ServiceAddr':'a','RetryAttempts':1|1",
+        "'DownstreamStatus':429,'OriginStatus':0,'ServiceAddr':'a','downstream_X-Retry-In':'1m'|1",
+        "'DownstreamStatus':429,'OriginStatus':0,'ServiceAddr':'a','downstream_X-Retry-In':'1m','downstream_Tallyhall-Served':'true'|0",
+        "'DownstreamStatus':429,'OriginStatus':502,'ServiceAddr':'a','downstream_X-Retry-In':'1m'|1",
         "'DownstreamStatus':429,'OriginStatus':429,'ServiceAddr':'a'|0",
         "'DownstreamStatus':502,'OriginStatus':502,'ServiceAddr':'a'|0",
         "'DownstreamStatus':0,'OriginStatus':0,'ServiceAddr':'a'|0",
