@@ -108,3 +108,34 @@ tests:
       - expr: *backups
         eval_time: 30m
         exp_samples: [{labels: '{alertname="TallyhallBackupGone"}', value: 1}]
+  - name: a backup that never started pages for as long as it is down
+    interval: 2m
+    input_series:
+      - {series: 'up{job="tallyhall-backup"}', values: 0x1500}
+    promql_expr_test:
+      - {expr: *backups, eval_time: 48h1m, exp_samples: [{labels: '{alertname="TallyhallBackupGone"}', value: 1}]}
+  - name: redirects and one burst of refusals page nobody, and lasting refusals do
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_attempts_total{status="allowed"}', values: 0+300x40}
+      - {series: 'tallyhall_attempts_total{status="moving"}', values: 0+100x40}
+      - {series: 'tallyhall_attempts_total{status="busy"}', values: 0x10 500x14 500+20x15}
+    promql_expr_test:
+      - expr: &refusing count(max_over_time(ALERTS{alertstate="firing",alertname="TallyhallRefusing"}[25m]))
+        eval_time: 25m
+        exp_samples: []
+      - {expr: *refusing, eval_time: 35m, exp_samples: [{labels: '{}', value: 1}]}
+  - name: only a disk that goes on filling pages, or one that is nearly full
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_disk_free_bytes{instance="new"}', values: 5e9-5e8x4 3e9-1e3x300}
+      - {series: 'tallyhall_disk_free_bytes{instance="relieving"}', values: 5e9x200 5e9-5e8x4 3e9-1e3x100}
+      - {series: 'tallyhall_disk_free_bytes{instance="removed"}', values: 5e9-1e7x40 stale}
+      - {series: 'tallyhall_disk_free_bytes{instance="filling"}', values: 6e9-1e7x305}
+      - {series: 'tallyhall_disk_free_bytes{instance="low"}', values: 9e8x305}
+    promql_expr_test:
+      - expr: count by (instance, alertname) (max_over_time(ALERTS{alertstate="firing",alertname=~".*Disk.*"}[5h]))
+        eval_time: 5h
+        exp_samples:
+          - {labels: '{instance="filling",alertname="TallyhallDiskFilling"}', value: 1}
+          - {labels: '{instance="low",alertname="TallyhallDiskNearlyFull"}', value: 1}

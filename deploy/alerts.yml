@@ -38,10 +38,14 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "This node's {{ $labels.cause }} is much slower than its peers', so it leads nothing."}
+      # Most `moving` answers only name a new leader, so those count only if they are most of all answers.
+      # The window is shorter than the wait, so one burst pages nobody.
       - alert: TallyhallRefusing
         expr: >
-          sum(rate(tallyhall_attempts_total{status=~"busy|moving|unknown"}[5m]))
-          / sum(rate(tallyhall_attempts_total[5m])) > 0.01
+          sum(rate(tallyhall_attempts_total{status=~"busy|unknown"}[2m]))
+          / sum(rate(tallyhall_attempts_total[2m])) > 0.01
+          or sum(rate(tallyhall_attempts_total{status="moving"}[2m]))
+          / sum(rate(tallyhall_attempts_total[2m])) > 0.5
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Over 1% of attempts get no decision."}
@@ -53,11 +57,20 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations: {summary: "Over 1% of HTTP requests get no answer that they can use."}
+      # A node that is given replicas fills quickly, and then stops. A removed one has no present value.
       - alert: TallyhallDiskFilling
-        expr: predict_linear(tallyhall_disk_free_bytes[3h], 6 * 3600) < 1e9
-        for: 15m
+        expr: >
+          predict_linear(tallyhall_disk_free_bytes[3h], 6 * 3600) < 1e9
+          and tallyhall_disk_free_bytes < tallyhall_disk_free_bytes offset 20m
+          and deriv(tallyhall_disk_free_bytes[20m]) < deriv(tallyhall_disk_free_bytes[3h]) / 4
+        for: 30m
         labels: {severity: page}
         annotations: {summary: "The disk will be full within six hours."}
+      - alert: TallyhallDiskNearlyFull
+        expr: tallyhall_disk_free_bytes < 1e9
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Under 1 GB is free. At 256 MiB, the node decides no new keys."}
       - alert: TallyhallNodeDown
         expr: up{job="tallyhall"} == 0 or tallyhall_ready == 0
         for: 5m
@@ -97,7 +110,7 @@ groups:
       - alert: TallyhallCertificateEnding
         expr: tallyhall_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
-        annotations: {summary: "Run `tallyhall credentials` again, and restart the nodes in turn."}
+        annotations: {summary: "Run `tallyhall credentials` again. Restart the nodes in turn, or together if it has expired."}
       # Each of these counts a loss. A new node may count one before it is first scraped.
       - alert: TallyhallGatewayCallsAbandoned
         expr: >-
@@ -115,7 +128,7 @@ groups:
           or (tallyhall_webhooks_dropped_total > 0 unless tallyhall_webhooks_dropped_total offset 1h)
         labels: {severity: ticket}
         annotations: {summary: "Alerts were given up before the webhook's receiver took them."}
-      # For `tallyhall backup --every 5 --metrics`. Scrape it as a job of another name.
+      # For `tallyhall backup --every 5 --metrics`. Scrape it as the job tallyhall-backup.
       - alert: TallyhallBackupOld
         expr: tallyhall_backup_age_seconds > 60
         for: 2m
@@ -126,6 +139,7 @@ groups:
           count by (job) (max_over_time(tallyhall_backup_age_seconds[1d]))
           unless count by (job) (tallyhall_backup_age_seconds)
           or up == 0 and on (job, instance) max_over_time(tallyhall_backup_age_seconds[1d])
+          or up{job=~".*backup.*"} == 0
         for: 2m
         labels: {severity: page}
         annotations: {summary: "A backup command has stopped, or cannot be scraped."}

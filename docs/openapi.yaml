@@ -1930,6 +1930,7 @@ components:
       additionalProperties: false
       required: [name, scopes]
       properties:
+        token: { type: string, pattern: "^th_[A-Za-z0-9_-]{43}$", description: 32 random bytes of your own in base64url. It makes the call safe to resend. }
         name: { $ref: "#/components/schemas/Name" }
         scopes: { $ref: "#/components/schemas/Scopes" }
         workspace: { $ref: "#/components/schemas/Text" }

@@ -1,5 +1,6 @@
 package io.tallyhall.cli;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.membership.Adoption;
@@ -7,7 +8,10 @@ import io.tallyhall.server.runtime.FolderDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileOwnerAttributeView;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,6 +26,8 @@ import picocli.CommandLine.Spec;
       "Run it on each node's data folder, with the same NAME. Never start the old folders again."
     })
 final class AdoptCommand implements Callable<Integer> {
+  private static final int LANE_DEPTH = 2;
+
   @Parameters(
       paramLabel = "NAME",
       description = "A new name for this move, such as 2027-frankfurt.")
@@ -49,7 +55,22 @@ final class AdoptCommand implements Callable<Integer> {
               done.node(),
               name,
               done.cluster());
+    } finally {
+      giveFilesToTheFoldersOwner();
     }
     return 0;
+  }
+
+  /** A service's folder may be one that only root can reach. */
+  private void giveFilesToTheFoldersOwner() throws IOException {
+    UserPrincipal owner = Files.getOwner(data);
+    try (Stream<Path> files = Files.walk(data.toRealPath(), LANE_DEPTH)) {
+      for (Path file : files.filter(it -> Files.isRegularFile(it, NOFOLLOW_LINKS)).toList()) {
+        var view = Files.getFileAttributeView(file, FileOwnerAttributeView.class, NOFOLLOW_LINKS);
+        if (!view.getOwner().equals(owner)) {
+          view.setOwner(owner);
+        }
+      }
+    }
   }
 }

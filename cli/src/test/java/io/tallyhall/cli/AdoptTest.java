@@ -2,6 +2,7 @@ package io.tallyhall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +24,13 @@ class AdoptTest {
       assertThat(adopt(dir.resolve("typo")).err()).contains("not a folder");
 
       cluster.stop(0);
+      boolean isRoot = System.getProperty("user.name").equals("root");
+      if (isRoot) {
+        Files.setAttribute(cluster.data(0), "unix:uid", 65_534);
+      }
       assertThat(adopt(cluster.data(0)).ok()).contains("is adopted as move");
+      assertThat(Files.getOwner(cluster.data(0).resolve("node-1")))
+          .isEqualTo(Files.getOwner(cluster.data(0)));
       assertThat(adopt(cluster.data(0)).ok()).contains("before");
       cluster.restart(0);
       cluster.awaitReady(0);

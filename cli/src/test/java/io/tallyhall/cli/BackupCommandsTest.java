@@ -241,17 +241,8 @@ class BackupCommandsTest {
                 line, secrets(name).resolve("ca.pem"), secrets(name).resolve("admin.token")));
   }
 
-  /** The command does not resend a call that is in doubt, so each try takes another name. */
-  private String newToken(ProcessCluster cluster, String name) throws InterruptedException {
-    List<CommandResult> tries = new ArrayList<>();
-    ProcessCluster.await(
-        "a token is made",
-        () -> {
-          tries.add(
-              run(cluster, name, "tokens create app" + tries.size() + " --scopes decide,admin"));
-          return tries.getLast().code() == 0;
-        });
-    return tries.getLast().out().strip();
+  private String newToken(ProcessCluster cluster, String name) {
+    return run(cluster, name, "tokens create app --scopes decide,admin").ok().strip();
   }
 
   private String adminToken(String name) throws IOException {

@@ -127,7 +127,13 @@ final class Api {
 
   /** A call about one key, such as "commit". Fields that are null are left out. */
   JsonNode decide(String op, ObjectNode body) throws IOException {
-    Call.Kind kind = op.equals("lookup") ? Call.Kind.READ : Call.Kind.DECISION;
+    Call.Kind kind =
+        switch (op) {
+          case "lookup" -> Call.Kind.READ;
+          // A hold may end before an earlier attempt arrives, so no refusal binds that one.
+          case "refund" -> Call.Kind.CHANGE;
+          default -> Call.Kind.DECISION;
+        };
     return run(new Call(kind, "POST", "/v1/" + op, Map.of(), body.removeNulls()));
   }
 

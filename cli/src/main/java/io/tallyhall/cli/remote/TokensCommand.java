@@ -2,6 +2,7 @@ package io.tallyhall.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.server.security.StoredToken;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -44,10 +45,11 @@ public final class TokensCommand {
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      ObjectNode body = Api.body().put("name", name);
+      // With a secret of its own, a resend is a repeat and leaves no token that nobody has seen.
+      ObjectNode body = Api.body().put("name", name).put("token", StoredToken.newSecret());
       scopes.forEach(body.putArray("scopes")::add);
       return api.send(
-          "POST", PATH, workspace == null ? body : body.put("workspace", workspace), false);
+          "POST", PATH, workspace == null ? body : body.put("workspace", workspace), true);
     }
 
     @Override

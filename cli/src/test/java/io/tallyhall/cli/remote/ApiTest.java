@@ -109,7 +109,8 @@ class ApiTest {
   @CsvSource({
     "lookup, not_found, not_found",
     "commit, expired, expired",
-    "record, no_limit, unknown"
+    "record, no_limit, unknown",
+    "refund, conflict, unknown"
   })
   void aReadOrAKeysRecordIsBelievedInSpiteOfDoubt(String op, String later, String status)
       throws IOException {
@@ -131,6 +132,12 @@ class ApiTest {
     assertThatThrownBy(() -> api.send("POST", "/v1/x", null, false))
         .hasMessageStartingWith("unknown");
     assertThat(keys).hasSize(2);
+  }
+
+  @Test
+  void theMakingOfATokenIsResentInDoubt() throws IOException {
+    Api api = api(AMPLE_SECONDS, node("drop ok"));
+    assertThat(new TokensCommand.Create().ask(api).path("status").asText()).isEqualTo("ok");
   }
 
   @Test

@@ -249,6 +249,20 @@ class CrewTest {
     return cluster.leaderOf(HOME).orElseThrow();
   }
 
+  @Test
+  void aSplitIntoOneEndsASpreadThatItsNodeHasYetToHearOf() {
+    pinnedAt(1_000, 12);
+    split(2, null);
+    TestNode late = cluster.nodes.getLast();
+    cluster.cutOff.add(late);
+    split(2, 2);
+    cluster.cutOff.clear();
+    cluster.admin(late, new AdminRequest.Split(HOT, 1, null, 0, null), AdminReply.Ranges.class);
+    cluster.run(5_000);
+
+    assertThat(cluster.ranges(HOT)).allMatch(range -> range.servers() == 0);
+  }
+
   private List<AdminReply.RangeInfo> split(int ways, @Nullable Integer servers) {
     var split = new AdminRequest.Split(HOT, ways, true, 0, servers);
     return cluster.admin(cluster.node("n1"), split, AdminReply.Ranges.class).ranges();

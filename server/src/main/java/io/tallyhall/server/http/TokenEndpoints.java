@@ -1,5 +1,7 @@
 package io.tallyhall.server.http;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
 import io.tallyhall.cluster.admin.AdminReply;
@@ -51,11 +53,12 @@ final class TokenEndpoints {
   }
 
   private void make(HttpCall call) {
-    JsonFields body = call.body().only("name", "scopes", "workspace");
+    JsonFields body = call.body().only("name", "scopes", "workspace", "token");
     String name = body.text("name");
     Rules.checkName("name", name);
     Access.Granted access = access(body);
-    String secret = StoredToken.newSecret();
+    String secret = requireNonNullElseGet(body.optionalText("token"), StoredToken::newSecret);
+    Rules.check(StoredToken.isSecret(secret), "token must be th_ and 32 random bytes in base64url");
     String value = new StoredToken(name, StoredToken.hash(secret), access).settingValue();
     store(call, name, value, MAX_TOKENS, new Made(name, secret));
   }

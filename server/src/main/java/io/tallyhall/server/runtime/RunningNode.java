@@ -148,6 +148,10 @@ public final class RunningNode {
     return certificateHolds.getAsBoolean();
   }
 
+  public int clusterFormat() {
+    return node.clusterFormat();
+  }
+
   public ClusterName cluster() {
     return node.clusterName();
   }

@@ -28,6 +28,10 @@ public record StoredToken(String name, String hash, Access.Granted access) {
     return "th_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
   }
 
+  public static boolean isSecret(String text) {
+    return text.matches("th_[A-Za-z0-9_-]{43}");
+  }
+
   public static String hash(String secret) {
     return Sha256.hex(secret);
   }

@@ -24,7 +24,7 @@ public final class Validity {
   }
 
   private static final String RENEW =
-      "run `tallyhall credentials` again, and restart the nodes in turn with the new node/ folder";
+      "run `tallyhall credentials` again, and give every node the new node/ folder";
   private static final String REPLACE =
       "run `tallyhall credentials` on a new folder, and give it to all nodes and clients";
 
@@ -62,7 +62,7 @@ public final class Validity {
   /** Why no new connection would accept this node then, or null if it would. */
   public @Nullable String problemAt(Instant now) {
     if (now.isAfter(end())) {
-      return "the certificate in %s expired at %s; %s"
+      return "the certificate in %s expired at %s; %s. Restart all expired nodes together"
           .formatted(firstToEnd.file(), end(), firstToEnd.remedy());
     }
     if (now.isBefore(lastToStart.start())) {
@@ -81,8 +81,12 @@ public final class Validity {
   }
 
   String comingEnd() {
-    return "the certificate in %s lasts only until %s; %s"
-        .formatted(firstToEnd.file(), end(), firstToEnd.remedy());
+    return "the certificate in %s lasts only until %s; %s%s"
+        .formatted(
+            firstToEnd.file(),
+            end(),
+            firstToEnd.remedy(),
+            firstToEnd.remedy().equals(RENEW) ? ". Restart the nodes in turn" : "");
   }
 
   private static boolean hasSigned(X509Certificate authority, X509Certificate certificate) {

@@ -33,12 +33,12 @@ class CertificateWatchTest {
 
     checkUntil(watch, end, Duration.ofHours(1));
     assertThat(watch.holds()).isTrue();
-    assertThat(log).hasSize(30).allMatch(line -> line.startsWith("WARN"));
+    assertThat(log).hasSize(30).allMatch(line -> line.matches("WARN.*in turn"));
 
     log.clear();
     checkUntil(watch, end.plus(Duration.ofMinutes(3)), Duration.ofSeconds(1));
     assertThat(watch.holds()).isFalse();
-    assertThat(log).hasSize(3).allMatch(line -> line.matches("ERROR.*node.pem expired.*"));
+    assertThat(log).hasSize(3).allMatch(line -> line.matches("ERROR.*node.pem expired.*together"));
   }
 
   @Test

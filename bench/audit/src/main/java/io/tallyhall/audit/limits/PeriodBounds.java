@@ -68,7 +68,8 @@ final class PeriodBounds {
   /** What the size had paid at the tick, less all that the holds of then may have given back. */
   private long leastPaidBySize(long tick, long until) {
     long kept = limit.soft ? leastWork(tick) : Math.max(leastUsed(tick), leastTaken(tick, until));
-    long freed = most(Kind.FREED, until) - ended(Kind.FREED, tick) + limit.inDoubt;
+    // A hold that expired before its answer was seen has ended by one bound and not by the other.
+    long freed = Math.max(0, most(Kind.FREED, until) - ended(Kind.FREED, tick)) + limit.inDoubt;
     // A soft limit's holds yield to a cut while they are still open.
     long givenBack = Math.min(mostHeld(tick, tick), limit.soft ? Long.MAX_VALUE : freed);
     long put = size.leastPut(tick, tick);

@@ -5,6 +5,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AccountShares;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.ResizeRule;
@@ -120,7 +121,7 @@ public class Rulebook implements Edition {
         || (admitting.name().equals(live.name())
             && admitting.spec().sharesItsSizeWith(live.spec())
             // Nothing would bound the growth on a soft one.
-            && (live.spec().soft() || !admitting.spec().soft()));
+            && (LimitKind.of(live.spec()).isSoft() || !LimitKind.of(admitting.spec()).isSoft()));
   }
 
   /** Of a commit beyond its hold. */

@@ -84,12 +84,12 @@ public final class DirectoryChanges {
         () -> spread(split, caller, reply, () -> keepCuts(split, caller, then)));
   }
 
-  /** One way ends an earlier spread too. */
+  /** One way ends an earlier spread too, which this node may not have heard of. */
   private void spread(
       AdminRequest.Split split, AdminCaller caller, Consumer<AdminReply> reply, Runnable then) {
     Position home = Position.home(split.workspace());
     Integer servers = split.servers();
-    if (split.ways() > 1 ? servers == null : sharedSettings.serversOf(home) == 0) {
+    if (split.ways() > 1 && servers == null) {
       then.run();
     } else {
       String value = split.ways() > 1 ? String.valueOf(servers) : null;

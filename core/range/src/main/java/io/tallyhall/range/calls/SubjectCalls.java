@@ -243,7 +243,7 @@ public final class SubjectCalls {
   private boolean mayResetAfter(long timeMs, Account account, List<Limit> limits) {
     return timeMs != Answer.NEVER
         && limits.stream()
-            .filter(limit -> limit.spec().isPooled() && !limit.spec().soft())
+            .filter(limit -> limit.spec().isPooled() && !account.kind(limit.id()).isSoft())
             .map(limit -> term.periods().find(account, limit.id(), ledger.timeMs()))
             .anyMatch(period -> period == null || period.endMs() > timeMs);
   }
