@@ -19,19 +19,14 @@ The pods use the new probe, so Kubernetes' rolling update could no longer be tru
 
 A sender that has restarted no longer knows which records a follower has missed, and sends them all. Unless the files were alike, a node that was over half full had no room for both copies, and stayed behind until its keys expired.
 
-When such a copy is refused, the replica now counts its own records of that range as lost, and its files are rewritten without them. The next attempt fits, and ends the loss as it would after damage.
-It does so only if the range has committed an entry that it lacks. A majority without it then has everything that it gives up. Only files that exist at that moment are marked, so no later record can be dropped.
-That argument was wrong at first for a replica that had missed a split, whose old bounds cover children that may have caught up here. It gave up their records too, which could lose keys. [A later check](checks-of-0.8-features.md) found that, and their positions are now left out.
+In 0.8.0 a replica that was refused such a copy deleted its own records of the range, if the range had committed an entry that it lacked.
+That [lost keys](bugs/two-replicas-give-up-their-keys.md), and a replica now [writes only what it lacks](copies-that-fit.md). These were the other options then:
 
 | Option | Why not |
 |---|---|
 | Set the files aside and join as a new member | That frees no disk, copies every range and not only the one that is behind, and needs the directory. |
 | Remove the voter and add it again | It needs a majority, and the stall matters most when this replica is needed for one. |
 | Store the marks by which a sender knows what was missed | It does not help when the sender was itself filled by a copy. |
-
-A node that is too small even for one copy gives up its records in vain. It is reported as full, as before.
-On real processes, a node with over half of its index memory in use was refused its copy, gave up its records, caught up and replayed an old key (`half-full-node-stays-behind`).
-What is left is that copies which do fit still lie beside the records that they repeat, until their window is closed, so for about three hours. A node that is nearly full can wait for that long.
 
 ## Sign-ups go by a copy of the default
 

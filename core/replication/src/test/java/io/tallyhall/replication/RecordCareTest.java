@@ -1,5 +1,7 @@
 package io.tallyhall.replication;
 
+import io.tallyhall.replication.state.SnapshotHeader;
+import java.util.ArrayList;
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -131,6 +133,50 @@ class RecordCareTest {
 
     assertThat(mixed.node(4).dropped).contains(RANGE);
     assertThat(mixed.node(4).records().stats().records()).isEqualTo(500);
+  }
+
+  @Test
+  void noLeaderHandsTheRangeToAReplicaWithoutItsRecords() {
+    cluster.loses = packet -> packet.isSnapshot(SnapshotMessage.Kind.OFFER);
+    c.kill();
+    c.machine.disk().rot("records", 20);
+    c.start();
+    cluster.await("its log", () -> a.host().hasCaughtUp(RANGE, c.id));
+    cluster.run(1_000);
+
+    assertThat(a.host().transferLeadership(RANGE, c.id)).isFalse();
+    cluster.lead(RANGE, host -> host.transferLeadership(RANGE, b.id));
+    cluster.await("the next leader", () -> b.view(RANGE).serving());
+    cluster.await("its answer", () -> b.host().hasCaughtUp(RANGE, c.id));
+    assertThat(b.host().transferLeadership(RANGE, c.id)).isFalse();
+
+    cluster.heal();
+    cluster.lead(RANGE, host -> host.transferLeadership(RANGE, c.id));
+    cluster.assertComplete(c);
+  }
+
+  @Test
+  void aNodeThatMayBeOfAnEarlierReleaseIsNotToldThatACopyIsWhole() {
+    List<SnapshotHeader> headers = new ArrayList<>();
+    c.kill();
+    cluster.add(1_000, 1_500);
+    cluster.run(5_000);
+    for (TestNode peer : List.of(a, b)) {
+      peer.kill();
+      peer.start();
+      cluster.run(5_000);
+    }
+    cluster.nodes.forEach(node -> node.besideFormat8 = true);
+    cluster.loses =
+        packet ->
+            packet.isSnapshot(SnapshotMessage.Kind.HEADER)
+                && !headers.add(
+                    SnapshotHeader.decode(SnapshotMessage.decode(packet.bytes()).payload()));
+
+    c.start();
+    cluster.assertComplete(c);
+
+    assertThat(headers).isNotEmpty().allMatch(header -> header.recordsAfter() == 1);
   }
 
   private void leave(TestNode node) {

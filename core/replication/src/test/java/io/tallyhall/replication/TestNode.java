@@ -52,6 +52,7 @@ final class TestNode implements Peers, ReplicaListener {
   long lastGoodStateMillis;
 
   boolean besideEarlierRelease;
+  boolean besideFormat8;
 
   /** It takes no turns, and its clocks stand still. */
   boolean suspended;
@@ -234,6 +235,11 @@ final class TestNode implements Peers, ReplicaListener {
   @Override
   public boolean allReadFormat6() {
     return !besideEarlierRelease;
+  }
+
+  @Override
+  public boolean allReadFormat9() {
+    return !besideEarlierRelease && !besideFormat8;
   }
 
   @Override

@@ -28,7 +28,10 @@ final class Handovers {
     List<Long> followers = new ArrayList<>(replica.raft().membership().voters());
     followers.removeIf(
         voter ->
-            voter == replica.raft().leader() || replica.isStoppedOn(voter) || !suits.test(voter));
+            voter == replica.raft().leader()
+                || replica.isStoppedOn(voter)
+                || replica.lacksRecordsOn(voter)
+                || !suits.test(voter));
     if (followers.size() > 1) {
       Collections.rotate(followers, turn++);
     }

@@ -214,7 +214,9 @@ public final class ReplicaHost {
           receiver.receive(from, message);
       case ACK, CLOSED -> sender.receive(message);
       case WANTED -> {
-        if (stops.hear(from, message)) {
+        if (message.number() == SnapshotMessage.STOPPED
+            ? stops.hear(from, message)
+            : repair.hear(from, message)) {
           orders.wanted(message.group(), from);
         }
       }

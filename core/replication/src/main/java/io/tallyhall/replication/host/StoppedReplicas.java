@@ -20,9 +20,6 @@ final class StoppedReplicas {
   /** Time for a follower to learn of the commit, to stop too, and to say so. */
   private static final int ROUNDS_BEFORE_RESIGNING = 3;
 
-  /** The number in a request for a snapshot that says why. From a leader it asks for none. */
-  private static final long STOPPED = 1;
-
   private final HostContext host;
   private final ReplicaRegistry replicas;
   private Map<Long, Integer> roundsBesideAnAbleVoter = Map.of();
@@ -55,10 +52,12 @@ final class StoppedReplicas {
     roundsBesideAnAbleVoter = rounds;
   }
 
-  /** Takes a request for a snapshot. Returns false if one from here would be of no use. */
+  /**
+   * Takes a stopped replica's request for a snapshot. False if one from here would be of no use.
+   */
   boolean hear(long from, SnapshotMessage wanted) {
     LocalReplica replica = replicas.get(wanted.group());
-    if (replica == null || wanted.number() != STOPPED) {
+    if (replica == null) {
       return true;
     }
     replica.hearOfStop(from);
@@ -81,8 +80,7 @@ final class StoppedReplicas {
   }
 
   private void tellOfStop(long group, long node) {
-    new SnapshotMessage(SnapshotMessage.Kind.WANTED, group, 0, STOPPED, SnapshotMessage.NOTHING)
-        .send(host.peers(), node);
+    SnapshotMessage.wanted(group, SnapshotMessage.STOPPED).send(host.peers(), node);
   }
 
   private boolean hasAnAbleVoter(LocalReplica leader) {

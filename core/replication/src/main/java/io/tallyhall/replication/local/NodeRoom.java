@@ -1,5 +1,6 @@
 package io.tallyhall.replication.local;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.RangeRoom;
@@ -11,6 +12,7 @@ import io.tallyhall.storage.records.RecordStore;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** This node's room for key records, what its peers say of theirs, and what follows for a range. */
@@ -18,14 +20,16 @@ public final class NodeRoom {
   /** Three heartbeats. */
   private static final long SILENT_MILLIS = 3_000;
 
-  private static final long COPY_PAUSE_MILLIS = 5_000;
+  private static final long LEAST_COPY_PAUSE_MILLIS = 5_000;
+  private static final long MOST_COPY_PAUSE_MILLIS = 300_000;
+  private static final int PAUSE_PER_TRY = 10;
 
   /** Long enough for a move that has ended here to find another taker. */
   private static final long REFUSAL_MEMORY_MILLIS = 60_000;
 
   private record Word(@Nullable Shortage shortage, boolean rations, long atMillis) {}
 
-  private record RefusedCopy(Resource resource, long applied, long atMillis) {}
+  private record RefusedCopy(Resource resource, long applied, long atMillis, long pauseMillis) {}
 
   private final long self;
   private final Clock clock;
@@ -90,7 +94,14 @@ public final class NodeRoom {
             each ->
                 each.getKey().isRetired()
                     ? clock.monotonicMillis() - each.getValue().atMillis() > REFUSAL_MEMORY_MILLIS
-                    : each.getKey().raft().applied().index() > each.getValue().applied());
+                    : needsNoCopy(each.getKey(), each.getValue()));
+  }
+
+  /** A replica with damaged records goes on applying entries. */
+  private boolean needsNoCopy(LocalReplica replica, RefusedCopy refused) {
+    Bounds positions = replica.positions();
+    return replica.raft().applied().index() > refused.applied()
+        && (positions == null || !records.isDamaged(positions));
   }
 
   boolean somePeerIsShort() {
@@ -110,7 +121,8 @@ public final class NodeRoom {
     RefusedCopy refused = refusedCopies.get(replica);
     return log.hasRoom()
         && (replica.group() == Groups.DIRECTORY || !isFull())
-        && (refused == null || clock.monotonicMillis() - refused.atMillis() >= COPY_PAUSE_MILLIS);
+        && (refused == null
+            || clock.monotonicMillis() - refused.atMillis() >= refused.pauseMillis());
   }
 
   public void setDraining(boolean isDraining) {
@@ -122,9 +134,19 @@ public final class NodeRoom {
     return draining;
   }
 
-  public void copyRefused(LocalReplica replica, Resource resource) {
+  public void copyRefused(LocalReplica replica, Resource resource, long triedNanos) {
     long applied = replica.raft().applied().index();
-    refusedCopies.put(replica, new RefusedCopy(resource, applied, clock.monotonicMillis()));
+    refusedCopies.put(
+        replica,
+        new RefusedCopy(resource, applied, clock.monotonicMillis(), pauseMillisAfter(triedNanos)));
+  }
+
+  /** That a copy does not fit may show only near its end, so a long try is repeated seldom. */
+  public static long pauseMillisAfter(long triedNanos) {
+    return Math.clamp(
+        PAUSE_PER_TRY * TimeUnit.NANOSECONDS.toMillis(triedNanos),
+        LEAST_COPY_PAUSE_MILLIS,
+        MOST_COPY_PAUSE_MILLIS);
   }
 
   /** Whether that peer is less short than this node, as far as it has said. */

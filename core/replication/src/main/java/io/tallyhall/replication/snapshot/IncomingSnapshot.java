@@ -39,9 +39,7 @@ final class IncomingSnapshot {
 
     void recordsImported(long group, SnapshotHeader header);
 
-    void lacksRoom(long group, Shortage.Resource resource);
-
-    void makeRoomFor(long group, SnapshotHeader header);
+    void lacksRoom(long group, Shortage.Resource resource, long triedNanos);
 
     boolean install(long group, long snapshot, SnapshotHeader header, AppliedState state);
   }
@@ -55,6 +53,7 @@ final class IncomingSnapshot {
   private final Destination destination;
   private final long from;
   private final SnapshotMessage offer;
+  private final long begunNanos;
 
   /** Not the transfer's id, since a repeated offer must not overwrite an installed file. */
   private final long fileId;
@@ -81,6 +80,7 @@ final class IncomingSnapshot {
     this.destination = destination;
     this.from = from;
     this.offer = offer;
+    this.begunNanos = host.nanos();
     this.fileId = host.environment().random().nextLong(1, Long.MAX_VALUE);
   }
 
@@ -147,9 +147,17 @@ final class IncomingSnapshot {
       close();
     } else if (offer.group() != Groups.DIRECTORY) {
       records = host.records().beginImport(offered.config().bounds(), offered.recordsAfter() == 0);
+      records.onTooLarge(this::logTooLarge);
       destination.importBegins(offer.group(), offered.config().bounds(), records);
       heldFiles = host.peers().allReadFormat6() ? records.held() : List.of();
     }
+  }
+
+  private void logTooLarge() {
+    LOG.info(
+        "Cannot take a snapshot of group {} whole: no room for the records. Taking only those that"
+            + " this node lacks",
+        offer.group());
   }
 
   private void recordsAdded() {
@@ -214,10 +222,9 @@ final class IncomingSnapshot {
       DiskFailures.stopUnlessFull(failure);
     }
     if (failure instanceof RecordImport.NoRoomException refusal) {
-      destination.lacksRoom(offer.group(), refusal.resource());
-      destination.makeRoomFor(offer.group(), requireNonNull(header));
+      destination.lacksRoom(offer.group(), refusal.resource(), host.nanos() - begunNanos);
     } else if (failure instanceof Disk.FullException) {
-      destination.lacksRoom(offer.group(), Shortage.Resource.DISK);
+      destination.lacksRoom(offer.group(), Shortage.Resource.DISK, host.nanos() - begunNanos);
     }
     LOG.warn("Cannot take a snapshot of group {}: {}", offer.group(), failure.getMessage());
     close();

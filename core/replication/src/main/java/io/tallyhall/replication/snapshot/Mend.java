@@ -1,10 +1,13 @@
 package io.tallyhall.replication.snapshot;
 
+import io.tallyhall.platform.Disk;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.LocalReplica;
+import io.tallyhall.replication.local.NodeRoom;
 import io.tallyhall.replication.snapshot.SnapshotMessage.Kind;
 import io.tallyhall.storage.records.RecordImport;
 import io.tallyhall.storage.records.RecordSpan;
+import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,8 +20,10 @@ final class Mend {
   private final long peer;
   private final RecordImport records;
   private final Runnable mended;
+  private final long begunNanos;
   private SnapshotMessage ask;
   private long askedNanos;
+  private long pauseMillis;
   private boolean writing;
   private boolean over;
 
@@ -42,11 +47,13 @@ final class Mend {
             host.environment().random().nextLong(),
             0,
             request.encode());
-    askedNanos = host.nanos();
+    begunNanos = host.nanos();
+    askedNanos = begunNanos;
   }
 
+  /** Whether the next may begin. */
   boolean isOver() {
-    return over;
+    return over && host.hasPassed(pauseMillis, askedNanos);
   }
 
   /** Call now and then, since messages may be lost. */
@@ -66,9 +73,9 @@ final class Mend {
     if (reply.kind() == Kind.MEND_REFUSED) {
       close();
     } else if (reply.payload().length > 0) {
-      records.add(reply.payload(), this::askNext, _ -> close());
+      records.add(reply.payload(), this::askNext, this::failed);
     } else {
-      records.finish(this::finished, _ -> close());
+      records.finish(this::finished, this::failed);
     }
   }
 
@@ -84,6 +91,14 @@ final class Mend {
             Kind.MEND, ask.group(), ask.transfer(), ask.number() + 1, SnapshotMessage.NOTHING);
     askedNanos = host.nanos();
     ask();
+  }
+
+  private void failed(IOException failure) {
+    LOG.warn("Cannot mend records of group {}: {}", ask.group(), failure.getMessage());
+    if (failure instanceof Disk.FullException) {
+      pauseMillis = NodeRoom.pauseMillisAfter(host.nanos() - begunNanos);
+    }
+    close();
   }
 
   private void finished() {

@@ -217,7 +217,7 @@ final class OutgoingSnapshot {
             raft.applied(),
             raft.appliedMembership(),
             state.config(),
-            since.index(),
+            recordsAfter(since, receiversRecordsThrough),
             state.machine().heapBytes(),
             raft.appliedHistory());
     LOG.debug("Sending group {} at {} to {}", replica.group(), header.last(), node);
@@ -230,6 +230,16 @@ final class OutgoingSnapshot {
     } else if (positions != null) {
       export = host.records().export(positions, mark);
     }
+  }
+
+  /**
+   * A node of 0.8.0 deletes its own records if a copy that leaves out none does not fit. So it is
+   * told of such a copy only if it needs one.
+   */
+  private long recordsAfter(RecordMarks.Mark since, long receiversRecordsThrough) {
+    return host.peers().allReadFormat9()
+        ? since.index()
+        : Math.max(since.index(), Math.min(1, receiversRecordsThrough));
   }
 
   private void readMore() {

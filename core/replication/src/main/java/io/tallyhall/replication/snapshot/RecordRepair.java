@@ -46,6 +46,8 @@ public final class RecordRepair {
     if (lostThrough.isEmpty()) {
       damagedNanos = host.nanos();
     }
+    // What is mended may be left out as present in a file from before the marks.
+    replicas.all().stream().filter(this::isNeededBy).forEach(each -> each.recordMarks().clear());
     forget();
   }
 
@@ -89,14 +91,36 @@ public final class RecordRepair {
         continue;
       }
       lostThrough.putIfAbsent(replica.group(), replica.raft().applied().index());
-      long leader = replica.raft().leader();
-      if (needsSnapshots && leader != Raft.NOBODY && leader != host.self()) {
-        var kind = SnapshotMessage.Kind.WANTED;
-        new SnapshotMessage(kind, replica.group(), 0, 0, SnapshotMessage.NOTHING)
-            .send(host.peers(), leader);
-      }
+      tellVoters(replica, needsSnapshots);
     }
     mendNext();
+  }
+
+  /** Takes a peer's word that it has lost records. True if it asks for a snapshot. */
+  public boolean hear(long from, SnapshotMessage wanted) {
+    LocalReplica replica = replicas.get(wanted.group());
+    if (replica != null) {
+      replica.hearOfLostRecords(from);
+    }
+    return wanted.number() == SnapshotMessage.LOST_RECORDS;
+  }
+
+  /** All of them, so that one which comes to lead does not hand the range to this replica. */
+  private void tellVoters(LocalReplica replica, boolean needsSnapshot) {
+    long leader = replica.raft().leader();
+    for (long voter : replica.raft().membership().voters()) {
+      if (voter != host.self() && voter != leader) {
+        SnapshotMessage.wanted(replica.group(), SnapshotMessage.BEING_MENDED)
+            .send(host.peers(), voter);
+      }
+    }
+    // A leader of an earlier release takes any such message for a request.
+    if (leader != Raft.NOBODY
+        && leader != host.self()
+        && (needsSnapshot || host.peers().allReadFormat9())) {
+      long why = needsSnapshot ? SnapshotMessage.LOST_RECORDS : SnapshotMessage.BEING_MENDED;
+      SnapshotMessage.wanted(replica.group(), why).send(host.peers(), leader);
+    }
   }
 
   private void mendNext() {

@@ -27,6 +27,15 @@ public record SnapshotMessage(Kind kind, long group, long transfer, long number,
   /** The payload of an urgent offer. */
   static final byte[] URGENT = {1};
 
+  /** The number of a WANTED says why it is sent. This one is for lost records. */
+  static final long LOST_RECORDS = 0;
+
+  /** The replica has stopped. From a leader it asks for no snapshot. */
+  public static final long STOPPED = 1;
+
+  /** It has lost records, and asks only not to be made the leader. */
+  static final long BEING_MENDED = 2;
+
   /** The order is part of the wire format. */
   public enum Kind {
     /** Asks for a place, before the sender spends anything. */
@@ -53,6 +62,10 @@ public record SnapshotMessage(Kind kind, long group, long transfer, long number,
     /** That chunk, or nothing after the last. */
     MEND_CHUNK,
     MEND_REFUSED
+  }
+
+  public static SnapshotMessage wanted(long group, long why) {
+    return new SnapshotMessage(Kind.WANTED, group, 0, why, NOTHING);
   }
 
   SnapshotMessage reply(Kind answer, byte[] content) {

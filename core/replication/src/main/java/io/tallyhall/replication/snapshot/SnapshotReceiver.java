@@ -171,34 +171,15 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
   }
 
   @Override
-  public void lacksRoom(long group, Shortage.Resource resource) {
+  public void lacksRoom(long group, Shortage.Resource resource, long triedNanos) {
     LocalReplica replica = replicas.get(group);
     if (replica != null) {
-      host.room().copyRefused(replica, resource);
+      host.room().copyRefused(replica, resource, triedNanos);
     }
     if (replica != null && replica.state() == null) {
       // What earlier attempts have left may be what takes the room.
       importedThrough.remove(group);
       copies.remove(group);
-    }
-  }
-
-  /**
-   * A whole copy need not fit beside the records that it replaces. The range has committed an entry
-   * that this replica lacks, so a majority without it has all that it gives up. That says nothing
-   * of a range which has been split from it since, and may have caught up here.
-   */
-  @Override
-  public void makeRoomFor(long group, SnapshotHeader header) {
-    LocalReplica replica = replicas.get(group);
-    Bounds own = replica == null ? null : replica.positions();
-    if (replica != null
-        && own != null
-        && header.recordsAfter() == 0
-        && header.last().index() > replica.raft().lastIndex()
-        && host.peers().allReadFormat6()) {
-      long generation = requireNonNull(replica.state()).config().generation();
-      replicas.ofLaterOwners(own, generation).gapsIn(own).forEach(host.records()::giveUp);
     }
   }
 

@@ -424,6 +424,10 @@ final class Catalog implements StoreCheck {
     return file.badBlocks.isEmpty() && !unreadable.areIn(file);
   }
 
+  Set<Integer> unsoundBlocks(RecordFile file) {
+    return Set.copyOf(Stream.concat(file.badBlocks.stream(), unreadable.blocksOf(file)).toList());
+  }
+
   /** Whether a merge of it would lose for good what a mended disk could still give back. */
   boolean awaitsMending(RecordFile file) {
     return unreadable.areIn(file)

@@ -41,17 +41,21 @@ final class FileBatch {
   RecordFileWriter begin(
       long id, Window window, Function<Memory, KeyFilter.Builder> filter, long origin)
       throws IOException {
+    RecordFileWriter begun = begin(id, window, origin);
+    begun.useFilter(filter.apply(memory()));
+    return begun;
+  }
+
+  /** The caller gives it a filter before it is finished. */
+  RecordFileWriter begin(long id, Window window, long origin) throws IOException {
     finish();
     writer =
-        new RecordFileWriter(
-            environment.disk(),
-            id,
-            window,
-            () -> filter.apply(environment.memory()),
-            origin,
-            blockBytes,
-            syncEveryBytes);
+        new RecordFileWriter(environment.disk(), id, window, origin, blockBytes, syncEveryBytes);
     return writer;
+  }
+
+  Memory memory() {
+    return environment.memory();
   }
 
   /** Hands over the files that are finished, which are then no part of the batch. */

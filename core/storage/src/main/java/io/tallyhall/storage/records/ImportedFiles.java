@@ -6,9 +6,11 @@ import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Memory;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the chunks of an import, and writes their files. Used by one worker at a time. */
@@ -36,6 +38,7 @@ final class ImportedFiles {
 
   private final RecordSpan span;
   private final FileBatch batch;
+  private final Memory memory;
   private final Map<Long, Long> agesMs = new HashMap<>();
   private @Nullable RecordFileWriter writer;
   private long chunks;
@@ -48,10 +51,17 @@ final class ImportedFiles {
   private int filesToCome;
   private @Nullable KeyFilter sentFilter;
   private long filterBytesTaken;
+  private FileChunk.@Nullable Begin arriving;
+
+  // Of one that leaves out what the store has.
+  private @Nullable KnownRecords known;
+  private boolean hasLeftOut;
+  private Footprint ofFinished = Footprint.NONE;
 
   ImportedFiles(RecordSpan span, FileBatch batch) {
     this.span = span;
     this.batch = batch;
+    memory = batch.memory();
   }
 
   /** The id is for the file that the chunk may begin. */
@@ -86,6 +96,18 @@ final class ImportedFiles {
     return batch.begin(id, window, RibbonBuilder::new, 0);
   }
 
+  /** Before the first chunk of a copy by files. Each file that it writes becomes known too. */
+  void leaveOut(KnownRecords records) {
+    known = records;
+  }
+
+  /** By such a copy, counting the filter that its last file will get. */
+  Footprint written() {
+    return writer == null || arriving == null
+        ? ofFinished
+        : ofFinished.plus(writer.footprint(arriving.closed()));
+  }
+
   /** Stands for the first chunk of a copy by files. */
   void expect(FileChunk.Plan plan, long firstId) {
     chunks++;
@@ -101,15 +123,10 @@ final class ImportedFiles {
         case FileChunk.Begin file -> begin(file);
         case FileChunk.Block(ByteSlice block) -> {
           if (block.length() > 0) {
-            inOrder(writer).addBlock(block, span);
+            add(block, inOrder(writer));
           }
         }
-        case FileChunk.FilterPart(byte[] part) -> {
-          KeyFilter filter = inOrder(sentFilter);
-          requireOrder(part.length <= filter.bytes() - filterBytesTaken);
-          filter.copyFrom(filterBytesTaken, part, part.length);
-          filterBytesTaken += part.length;
-        }
+        case FileChunk.FilterPart(byte[] part) -> takeFilterPart(part, inOrder(arriving));
         case FileChunk.End end -> end(end);
       }
     }
@@ -137,29 +154,73 @@ final class ImportedFiles {
   private void begin(FileChunk.Begin file) throws IOException {
     requireOrder(writer == null && filesToCome > 0);
     agesMs.put(nextId, file.ageMs());
-    writer =
-        batch.begin(nextId++, file.window(), memory -> filterFor(file, memory), file.fingerprint());
+    arriving = file;
+    hasLeftOut = false;
+    writer = batch.begin(nextId++, file.window(), file.fingerprint());
+    if (known != null) {
+      known.beginFile(file.window());
+    } else if (file.filterBytes() == 0) {
+      writer.useFilter(filterFor(file.closed(), file.records()));
+    }
   }
 
-  private KeyFilter.Builder filterFor(FileChunk.Begin file, Memory memory) {
-    if (file.filterBytes() == 0) {
-      return file.closed()
-          ? new RibbonBuilder(memory)
-          : BloomFilter.forRecords(memory, file.records());
+  private KeyFilter.Builder filterFor(boolean closed, long records) {
+    return closed ? new RibbonBuilder(memory) : BloomFilter.forRecords(memory, records);
+  }
+
+  private void add(ByteSlice block, RecordFileWriter to) throws IOException {
+    BitSet had = known == null ? new BitSet() : known.findIn(block);
+    if (had.isEmpty()) {
+      to.addBlock(block, span);
+      return;
     }
-    sentFilter = new RibbonFilter(memory, file.records(), file.filterBytes(), 0);
-    filterBytesTaken = 0;
-    return new SentFilter(sentFilter);
+    hasLeftOut = true;
+    to.forgetOrigin();
+    Blocks.Reader rows = requireNonNull(known).rowsOf(block);
+    int number = 0;
+    do {
+      if (!had.get(number++)) {
+        if (!span.holds(rows) || !to.accepts(rows)) {
+          throw new MalformedException(rows.position() + " is out of place");
+        }
+        to.add(rows);
+      }
+    } while (rows.nextInBlock());
+  }
+
+  /** The filter is of use only if the file is written whole. */
+  private void takeFilterPart(byte[] part, FileChunk.Begin file) {
+    if (hasLeftOut) {
+      return;
+    }
+    if (sentFilter == null) {
+      requireOrder(file.filterBytes() > 0);
+      sentFilter = new RibbonFilter(memory, file.records(), file.filterBytes(), 0);
+      filterBytesTaken = 0;
+      inOrder(writer).useFilter(new SentFilter(sentFilter));
+    }
+    requireOrder(part.length <= sentFilter.bytes() - filterBytesTaken);
+    sentFilter.copyFrom(filterBytesTaken, part, part.length);
+    filterBytesTaken += part.length;
   }
 
   private void end(FileChunk.End end) throws IOException {
-    boolean isEmpty = inOrder(writer).isEmpty();
+    RecordFileWriter ended = inOrder(writer);
+    boolean isEmpty = ended.isEmpty();
+    if (!isEmpty && !ended.hasFilter()) {
+      ended.buildFilter(filterFor(inOrder(arriving).closed(), ended.records()));
+    }
     List<RecordFile> finished = batch.finish();
     if (sentFilter != null
         && (isEmpty || finished.getLast().summary.checksum() != end.checksum())) {
       throw new MalformedException("its file differs from the one that was sent");
     }
+    if (known != null && !isEmpty) {
+      known.add(finished.getLast(), Set.of());
+      ofFinished = ofFinished.plus(Footprint.of(finished.getLast().summary, 1));
+    }
     writer = null;
+    arriving = null;
     sentFilter = null;
     filesToCome--;
   }

@@ -87,32 +87,12 @@ final class Layout {
     return changed;
   }
 
-  /** Marks only the present files, so that no later record is dropped. False if none was new. */
-  boolean giveUp(Bounds bounds) {
-    List<RecordFile> files =
-        catalog
-            .live()
-            .overlapping(bounds)
-            .filter(file -> !file.givenUp.within(bounds).contains(bounds))
-            .filter(file -> file.shareOutside(List.of(bounds)) < 1)
-            .toList();
-    files.forEach(file -> file.givenUp = file.givenUp.with(List.of(bounds)));
-    return !files.isEmpty();
-  }
-
-  /** The stretches whose records a merge of these files leaves out, in order. */
-  List<Bounds> dropFrom(List<RecordFile> inputs) {
-    Bounds all = RecordFile.boundsOf(inputs);
-    PositionSet givenUp = inputs.size() == 1 ? inputs.getFirst().givenUp : PositionSet.NONE;
-    return givenUp.with(vacateWithin(all)).within(all);
-  }
-
   void keep(Bounds bounds) {
     unwanted = unwanted.without(bounds);
   }
 
   /** The stretches of the bounds whose records the caller may now drop, in order. */
-  private List<Bounds> vacateWithin(Bounds bounds) {
+  List<Bounds> vacateWithin(Bounds bounds) {
     List<Bounds> stretches = unwanted.within(bounds);
     catalog.vacate(stretches);
     return stretches;
@@ -146,8 +126,7 @@ final class Layout {
 
   /** However little memory is left, since nothing else would free any. */
   private boolean isWorthTrimming(RecordFile file) {
-    double kept =
-        file.shareOutside(file.givenUp.with(unwanted.within(file.bounds())).within(file.bounds()));
+    double kept = file.shareOutside(unwanted.within(file.bounds()));
     return 1 - kept > MOST_UNWANTED_SHARE
         && room.fitsInReserve((long) (kept * file.summary.fileBytes()));
   }

@@ -151,8 +151,8 @@ final class Merger {
 
   private Merge begin(Merge.Plan plan) {
     List<RecordFile> inputs = plan.inputs();
-    List<Bounds> dropped = layout.dropFrom(inputs);
-    inputs.forEach(file -> file.beingTrimmed = !dropped.isEmpty());
+    List<Bounds> dropped = layout.vacateWithin(RecordFile.boundsOf(inputs));
+    inputs.forEach(file -> file.beingDropped = dropped);
     Merge merge =
         new Merge(
             plan,
@@ -228,7 +228,7 @@ final class Merger {
   private void end(Merge merge) {
     merges.remove(merge);
     shaping = merge.equals(shaping) ? null : shaping;
-    merge.inputs.forEach(file -> file.beingTrimmed = false);
+    merge.inputs.forEach(file -> file.beingDropped = List.of());
     room.addMerging(-merge.memoryBytes());
     catalog.release(merge.inputs);
   }

@@ -56,11 +56,8 @@ final class RecordFile {
 
   boolean expired;
 
-  /** Its records here count as lost, and wait to be cut out. Decision thread only. */
-  PositionSet givenUp = PositionSet.NONE;
-
-  /** A merge is leaving out some of its records. Decision thread only. */
-  boolean beingTrimmed;
+  /** Where a merge is leaving out its records. Decision thread only. */
+  List<Bounds> beingDropped = List.of();
 
   /**
    * It may be of an unfinished copy, which can go on only while it is unmerged. Decision thread

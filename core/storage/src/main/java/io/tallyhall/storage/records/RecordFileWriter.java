@@ -1,17 +1,20 @@
 package io.tallyhall.storage.records;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Disk;
+import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.LargeFileWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one record file, in a worker, from rows in ascending order. */
 final class RecordFileWriter {
@@ -20,11 +23,9 @@ final class RecordFileWriter {
   private final Disk disk;
   private final long id;
   private final Window window;
-  private final long origin;
   private final int blockBytes;
   private final Disk.File file;
   private final LargeFileWriter appender;
-  private final KeyFilter.Builder keys;
   private final Blocks.Writer blocks;
   private final ByteWriter index = new ByteWriter();
   private final long[] hashes = new long[HASH_BATCH];
@@ -33,18 +34,14 @@ final class RecordFileWriter {
   private final CRC32 contentChecksum = new CRC32();
 
   private final Row last = new Row();
+  private KeyFilter.@Nullable Builder keys;
+  private long origin;
   private int hashCount;
   private long records;
   private long newestMs = Long.MIN_VALUE;
 
   RecordFileWriter(
-      Disk disk,
-      long id,
-      Window window,
-      Supplier<KeyFilter.Builder> filter,
-      long origin,
-      int blockBytes,
-      int syncEveryBytes)
+      Disk disk, long id, Window window, long origin, int blockBytes, int syncEveryBytes)
       throws IOException {
     this.disk = disk;
     this.id = id;
@@ -53,8 +50,60 @@ final class RecordFileWriter {
     this.blockBytes = blockBytes;
     file = disk.open(RecordFile.NAMES.of(id));
     appender = new LargeFileWriter(file, syncEveryBytes);
-    keys = filter.get();
     blocks = new Blocks.Writer(window);
+  }
+
+  /** It is given the keys of the rows that are added from now on. */
+  void useFilter(KeyFilter.Builder builder) {
+    keys = builder;
+  }
+
+  boolean hasFilter() {
+    return keys != null;
+  }
+
+  /**
+   * After the last row of a file whose size was not known before. It reads the file back, since the
+   * hashes of a large one would not fit the heap.
+   */
+  void buildFilter(KeyFilter.Builder builder) throws IOException {
+    keys = builder;
+    endBlocks();
+    var written = new BlockIndex(index.toArray());
+    var rows = new Blocks.Reader(window);
+    var checksum = new CRC32();
+    byte[] buffer = new byte[0];
+    // The index has no last entry yet.
+    for (int block = 0; block <= written.blocks(); block++) {
+      long end = block < written.blocks() ? written.offset(block + 1) : appender.size();
+      int length = (int) (end - written.offset(block));
+      buffer = length > buffer.length ? new byte[2 * length] : buffer;
+      readBack(written.offset(block), ByteBuffer.wrap(buffer, 0, length));
+      checksum.update(buffer, 0, length);
+      rows.start(buffer, 0, length);
+      while (rows.nextInBlock()) {
+        addKey(rows);
+      }
+    }
+    if (checksum.getValue() != contentChecksum.getValue()) {
+      throw new DamagedException(RecordFile.NAMES.of(id) + " does not read as it was written");
+    }
+  }
+
+  /** It has only some of the records that the origin stands for. */
+  void forgetOrigin() {
+    origin = 0;
+  }
+
+  long records() {
+    return records;
+  }
+
+  /** About what it would take if it ended now. */
+  Footprint footprint(boolean closed) {
+    long filterBytes = closed ? RibbonFilter.usualBytesFor(records) : BloomFilter.bytesFor(records);
+    long memoryBytes = index.size() + filterBytes;
+    return new Footprint(appender.size() + blocks.size() + memoryBytes, memoryBytes);
   }
 
   boolean isEmpty() {
@@ -92,11 +141,14 @@ final class RecordFileWriter {
     count(row);
   }
 
-  /** Adds another file's block as it is, after checking it. Not for a file that is given rows. */
+  /** Adds another file's block as it is, after checking it. */
   void addBlock(ByteSlice block, RecordSpan allowed) throws IOException {
     Blocks.Reader rows = new Blocks.Reader(window);
     if (!rows.start(block) || !rows.nextInBlock()) {
       throw new MalformedException("a block fails its checksum");
+    }
+    if (blocks.openBytes() > 0) {
+      blocks.endBlock();
     }
     beginBlock(rows);
     boolean inPlace = allowed.holds(rows);
@@ -115,14 +167,11 @@ final class RecordFileWriter {
   /** Makes the file and its name durable. It must not be empty. */
   RecordFile finish() throws IOException {
     addHashes();
-    if (blocks.openBytes() > 0) {
-      blocks.endBlock();
-    }
-    appendBlocks();
+    endBlocks();
     long blocksEnd = appender.size();
     BlockIndex.write(index, last.position(), blocksEnd);
     byte[] entries = index.toArray();
-    KeyFilter filter = keys.build();
+    KeyFilter filter = requireNonNull(keys).build();
     int checksum = writeTail(entries, filter);
     DiskFailures.sync(file);
     disk.syncNames();
@@ -145,7 +194,9 @@ final class RecordFileWriter {
   }
 
   void abandon() throws IOException {
-    keys.free();
+    if (keys != null) {
+      keys.free();
+    }
     file.close();
     disk.delete(RecordFile.NAMES.of(id));
   }
@@ -161,10 +212,31 @@ final class RecordFileWriter {
     last.endedAtMs = row.endedAtMs;
     records++;
     newestMs = Math.max(newestMs, row.endedAtMs);
+    if (keys != null) {
+      addKey(row);
+    }
+  }
+
+  private void addKey(Row row) {
     hashes[hashCount++] = Row.hash(row.workspace, row.keyHigh, row.keyLow);
     if (hashCount == HASH_BATCH) {
       addHashes();
     }
+  }
+
+  private void readBack(long offset, ByteBuffer target) throws DamagedException {
+    try {
+      file.read(offset, target);
+    } catch (IOException e) {
+      throw new DamagedException(RecordFile.NAMES.of(id) + " cannot be read: " + e.getMessage());
+    }
+  }
+
+  private void endBlocks() throws IOException {
+    if (blocks.openBytes() > 0) {
+      blocks.endBlock();
+    }
+    appendBlocks();
   }
 
   private void appendIfMany() throws IOException {
@@ -204,7 +276,7 @@ final class RecordFileWriter {
   }
 
   private void addHashes() {
-    keys.addAll(hashes, hashCount);
+    requireNonNull(keys).addAll(hashes, hashCount);
     hashCount = 0;
   }
 }

@@ -12,9 +12,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Takes all the chunks of one {@link RecordExport}, in order. After a failure, begin again. */
+/**
+ * Takes all the chunks of one {@link RecordExport}, in order. After a failure, begin again.
+ *
+ * <p>Unless room is ample, a copy by files writes only the records that the store lacks. So it fits
+ * whenever its result does, and nothing has to be deleted for it.
+ */
 public final class RecordImport {
   /** The records would make the store full. */
   public static final class NoRoomException extends Disk.FullException {
@@ -43,10 +49,19 @@ public final class RecordImport {
   private final Workers workers;
   private final StoreRoom room;
   private final Catalog catalog;
+  private final RecentRecords recent;
   private final RecordSpan span;
   private final boolean whole;
   private final long damageAtStart;
   private final ImportedFiles files;
+
+  /** The files that the copy is compared with, which are kept readable. */
+  private final List<RecordFile> compared = new ArrayList<>();
+
+  /** Only for a copy that leaves out what the store has. */
+  private @Nullable CopyBudget budget;
+
+  private boolean awaitsOwnFiles;
   private List<Step> waiting = new ArrayList<>();
   private @Nullable RestoredRuns restored;
   private boolean working;
@@ -57,11 +72,13 @@ public final class RecordImport {
   private long forgottenThroughMs;
   private long reservedBytes;
   private Runnable onInstall = () -> {};
+  private Runnable onTooLarge = () -> {};
 
   RecordImport(
       Workers workers,
       Catalog catalog,
       StoreRoom room,
+      RecentRecords recent,
       RecordSpan span,
       boolean whole,
       FileBatch batch) {
@@ -69,6 +86,7 @@ public final class RecordImport {
     this.whole = whole;
     this.workers = workers;
     this.catalog = catalog;
+    this.recent = recent;
     this.span = span;
     files = new ImportedFiles(span, batch);
     damageAtStart = catalog.damageCount();
@@ -77,6 +95,11 @@ public final class RecordImport {
   /** The action runs in the turn that adds the files, so one save of the catalog has both. */
   void onInstall(Runnable action) {
     onInstall = action;
+  }
+
+  /** The action runs if the copy can fit only without the records that the store has. */
+  public void onTooLarge(Runnable action) {
+    onTooLarge = action;
   }
 
   /** Its chunks are a restore's; see {@link RestoredRuns}. */
@@ -91,12 +114,8 @@ public final class RecordImport {
 
   /** Names what the store has of the span already, for {@link RecordStore#exportFiles}. */
   public List<Long> held() {
-    return catalog
-        .live()
-        .overlapping(span.bounds())
-        .filter(file -> file.summary.span().overlaps(span))
-        .filter(file -> catalog.isSound(file) && !file.beingTrimmed)
-        .filter(file -> file.givenUp.within(span.bounds()).isEmpty())
+    return ownFiles()
+        .filter(catalog::isSound)
         .map(file -> file.summary.fingerprint(span))
         .limit(MAX_HELD)
         .toList();
@@ -125,6 +144,14 @@ public final class RecordImport {
     }
     abandoned = true;
     release(reservedBytes);
+  }
+
+  private Stream<RecordFile> ownFiles() {
+    return catalog
+        .live()
+        .overlapping(span.bounds())
+        .filter(file -> file.summary.span().overlaps(span))
+        .filter(file -> file.beingDropped.stream().noneMatch(span.bounds()::overlaps));
   }
 
   /** A chunk that is refused fails in its turn, after those before it. */
@@ -156,11 +183,49 @@ public final class RecordImport {
     if (first.items().size() != 1 || !(first.items().getFirst() instanceof FileChunk.Plan plan)) {
       throw new MalformedException("it is out of order");
     }
-    reservedBytes += room.reserve(plan.diskBytes(), plan.memoryBytes());
+    var offered = new Footprint(plan.diskBytes(), plan.memoryBytes());
+    if (plan.files() == 0 || room.isAmpleFor(offered)) {
+      reservedBytes += room.reserve(plan.diskBytes(), plan.memoryBytes());
+    } else {
+      budget = new CopyBudget(room, offered.beyond(ownFootprint()));
+      if (!room.fits(offered)) {
+        onTooLarge.run();
+      }
+      awaitsOwnFiles = true;
+      recent.whenFiled(this::compareWithOwnFiles);
+    }
     planned = true;
     forgottenThroughMs = plan.forgottenThroughMs();
     long firstId = catalog.reserveIds(plan.files());
     return () -> files.expect(plan, firstId);
+  }
+
+  private Footprint ownFootprint() {
+    return ownFiles()
+        .map(file -> Footprint.of(file.summary, 1 - file.shareOutside(List.of(span.bounds()))))
+        .reduce(new Footprint(0, recent.indexBytes()), Footprint::plus);
+  }
+
+  /** No job has begun, so no worker uses {@link #files}. */
+  private void compareWithOwnFiles() {
+    awaitsOwnFiles = false;
+    if (!abandoned) {
+      keepReadable(ownFiles().toList());
+      var known = new KnownRecords();
+      compared.forEach(file -> known.add(file, catalog.unsoundBlocks(file)));
+      files.leaveOut(known);
+      work();
+    }
+  }
+
+  private void keepReadable(List<RecordFile> more) {
+    catalog.retain(more);
+    compared.addAll(more);
+  }
+
+  private void endComparing() {
+    catalog.release(compared);
+    compared.clear();
   }
 
   private void enqueue(Step step) {
@@ -170,7 +235,7 @@ public final class RecordImport {
 
   /** One job at a time takes all the steps that wait, so several imports write side by side. */
   private void work() {
-    if (working || abandoned || waiting.isEmpty()) {
+    if (working || awaitsOwnFiles || abandoned || waiting.isEmpty()) {
       return;
     }
     working = true;
@@ -203,6 +268,14 @@ public final class RecordImport {
       discard(finished);
       return;
     }
+    try {
+      reservedBytes += budget == null ? 0 : budget.count(files.written());
+    } catch (NoRoomException refusal) {
+      catalog.release(finished.files());
+      failed(steps.getFirst(), refusal);
+      return;
+    }
+    keepReadable(budget == null ? List.of() : finished.files());
     if (steps.getLast().isLast()) {
       complete();
     }
@@ -217,6 +290,7 @@ public final class RecordImport {
 
   private void complete() {
     installed = true;
+    endComparing();
     release(reservedBytes);
     // What was lost meanwhile may be newer than the export.
     if (whole && catalog.damageCount() == damageAtStart) {
@@ -244,6 +318,7 @@ public final class RecordImport {
   }
 
   private void discard(ImportedFiles.Finished unwanted) {
+    endComparing();
     catalog.release(unwanted.files());
     workers.submit(
         Workers.Lane.EXPORT,

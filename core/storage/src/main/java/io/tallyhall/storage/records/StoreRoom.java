@@ -17,6 +17,7 @@ final class StoreRoom {
   /** A workspace's records may take this many times the room that is left. */
   private static final int WORKSPACE_SHARE = 16;
 
+  private static final int AMPLE_SHARE = 8;
   private static final int USUAL_BLOCKS_PER_INDEXED = 7;
 
   private final StorageSettings settings;
@@ -100,6 +101,34 @@ final class StoreRoom {
     return bytes + settings.reserveBytes() / 4 <= freeDiskBytes;
   }
 
+  /**
+   * Whether the store would fill at most an eighth of its room with that much more. Records that it
+   * then has twice are merged long before their room is missed.
+   */
+  boolean isAmpleFor(Footprint more) {
+    long diskBytes = catalog.live().diskBytes;
+    return indexBytes() + more.memoryBytes() <= settings.memoryBytes() / AMPLE_SHARE
+        && fitsOnDisk((diskBytes + more.diskBytes()) * AMPLE_SHARE - diskBytes);
+  }
+
+  /** Whether that much more would leave the store short at worst, and not full. */
+  boolean fits(Footprint more) {
+    return fitsInReserve(more.diskBytes()) && fitsInIndex(more.memoryBytes());
+  }
+
+  void requireNoShortageWith(Footprint more) throws RecordImport.NoRoomException {
+    if (!fitsOnDisk(more.diskBytes())) {
+      throw new RecordImport.NoRoomException(Resource.DISK);
+    } else if (indexBytes() + more.memoryBytes() >= indexShortAt) {
+      throw new RecordImport.NoRoomException(Resource.INDEX_MEMORY);
+    }
+  }
+
+  /** A copy can fill the disk before that is next asked for its free bytes. */
+  void noteWritten(long diskBytes) {
+    freeDiskBytes -= diskBytes;
+  }
+
   void addMerging(long memoryBytes) {
     mergingBytes += memoryBytes;
   }
@@ -120,7 +149,7 @@ final class StoreRoom {
   long reserve(long diskBytes, long bytes) throws RecordImport.NoRoomException {
     if (isDiskFull() || !fitsInReserve(diskBytes)) {
       throw new RecordImport.NoRoomException(Resource.DISK);
-    } else if (indexBytes() + mergingBytes + bytes > indexFullAt) {
+    } else if (!fitsInIndex(bytes)) {
       throw new RecordImport.NoRoomException(Resource.INDEX_MEMORY);
     }
     importingBytes += bytes;
@@ -129,6 +158,10 @@ final class StoreRoom {
 
   void release(long reservedBytes) {
     importingBytes -= reservedBytes;
+  }
+
+  private boolean fitsInIndex(long bytes) {
+    return indexBytes() + mergingBytes + bytes <= indexFullAt;
   }
 
   /** The last quarter of the reserve is for the recent tables, the log and a checkpoint. */

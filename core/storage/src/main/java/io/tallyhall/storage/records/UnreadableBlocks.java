@@ -24,7 +24,11 @@ final class UnreadableBlocks {
   }
 
   boolean areIn(RecordFile file) {
-    return lost.keySet().stream().anyMatch(bad -> bad.file().equals(file));
+    return blocksOf(file).findAny().isPresent();
+  }
+
+  Stream<Integer> blocksOf(RecordFile file) {
+    return lost.keySet().stream().filter(bad -> bad.file().equals(file)).map(BadBlock::block);
   }
 
   /** False if it was known. */

@@ -1,0 +1,31 @@
+# A copy fits whenever its result does
+
+A replica that is behind or damaged is sent files, and usually has most of their records already, in files that are cut at other keys. Release 0.7.0 wrote them all, so a node over half full [stalled](bugs/copy-needs-room-for-two.md).
+Release 0.8.0 deleted the node's own records first, and [lost keys](bugs/two-replicas-give-up-their-keys.md).
+
+## The design
+
+The receiver leaves out what it has. An arriving file is in order of position, as its own files are, so one pass compares them. Each row is probed in the filters of the node's files of that window, and a row that passes
+is compared with the stored row, stamp and payload included. The files of the same copy count too, so what a sender has twice is written once. Blocks that are known to be bad count as absent.
+
+Nothing is deleted, no message changes and no replica relies on another, so it works with a sender of 0.8.0 and needs no leader's leave.
+
+The size of a file is then known only at its end. Its filter is built by reading the file back, and its room is counted as it is written (`CopyBudget`).
+If the copy is too large even without all that the node has of its span, it can fit only because the sender repeats itself. Such a copy is stopped before it makes the node short of room.
+
+A node that stays under an eighth full with the whole copy writes it as it comes, as before.
+
+One thing followed from it. A mended record may be left out because an older file has it, and a sender takes "the files since this mark" for all that a follower has missed. So damage now clears a replica's marks.
+
+| Option | Why not |
+|---|---|
+| Delete only with the leader's leave, one replica at a time | The range still has fewer copies for a while, the leave must survive a change of leader, and it mends neither the damaged file nor the double copy. |
+| Replace a stretch at a time | Every open file spans all stretches, so each step rewrites all of them, and needs room for the largest. |
+| Let the sender filter by time | Stamps do not follow the order of the log when clocks are wrong, a lost file's oldest stamp is not stored, and it needs a new format. |
+| Exchange digests of stretches first | It would save the network too, but missed keys are spread evenly, so nearly every stretch differs. |
+
+These were weighed, and not built.
+
+## What it costs
+
+The network carries as much as before. A copy that does not fit is no longer refused at its first chunk, but when the room runs out, so the pause before the next try is now ten times as long as the try.
