@@ -1,13 +1,13 @@
 package io.tallyhall.replication;
 
-import io.tallyhall.replication.state.SnapshotHeader;
-import java.util.ArrayList;
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.snapshot.SnapshotMessage;
+import io.tallyhall.replication.state.SnapshotHeader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

@@ -5,6 +5,7 @@ import io.tallyhall.platform.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,7 +51,7 @@ public final class PieceFile {
       } catch (UncheckedIOException e) {
         throw e.getCause();
       }
-      writer.finish();
+      writer.finish(name);
       try {
         disk.rename(draft, name);
       } catch (IOException e) {
@@ -130,6 +131,14 @@ public final class PieceFile {
     return piece;
   }
 
+  /**
+   * A small file is one sector, so a misdirected write can replace all that its checksum covers.
+   */
+  private static int hashOf(String name) {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    return Checksums.checksum(bytes, 0, bytes.length);
+  }
+
   private static final class Writer {
     private final Disk.File file;
     private final CRC32C checksum = new CRC32C();
@@ -156,9 +165,10 @@ public final class PieceFile {
       }
     }
 
-    void finish() throws IOException {
+    void finish(String name) throws IOException {
       putInt(END);
       putInt((int) checksum.getValue());
+      putInt(hashOf(name));
       drain();
       DiskFailures.sync(file);
     }
@@ -212,6 +222,10 @@ public final class PieceFile {
         visitor.accept(take(length), offset - length);
       }
       verify();
+      // Releases before 0.9.0 neither write this nor look for it.
+      if (offset < size && (takeInt() != hashOf(name) || offset < size)) {
+        throw new DamagedException(name + " has the content of another file");
+      }
     }
 
     private void verify() throws IOException {

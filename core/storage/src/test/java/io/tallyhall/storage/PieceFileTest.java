@@ -7,6 +7,7 @@ import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.fake.FakeMachine;
 import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -65,8 +66,30 @@ class PieceFileTest {
           .isInstanceOf(DamagedException.class);
       MemoryDisk cut = disk.copy();
       cut.open("state").truncate(offset);
-      assertThatThrownBy(() -> PieceFile.read(cut, "state")).isInstanceOf(DamagedException.class);
+      if (offset == disk.size("state") - Integer.BYTES) {
+        // It is then as release 0.8.0 wrote it.
+        assertThat(PieceFile.read(cut, "state").orElseThrow()).containsExactlyElementsOf(OLD);
+      } else {
+        assertThatThrownBy(() -> PieceFile.read(cut, "state")).isInstanceOf(DamagedException.class);
+      }
     }
+  }
+
+  @Test
+  void theContentOfAnotherFileIsDamage() throws IOException {
+    PieceFile.write(disk, "other", OLD::forEach);
+    disk.rename("other", "state");
+
+    assertThatThrownBy(() -> PieceFile.read(disk, "state"))
+        .hasMessage("state has the content of another file");
+  }
+
+  @Test
+  void soIsAShorterFileOfAnEarlierReleaseAtTheStartOfAnother() throws IOException {
+    PieceFile.write(disk, "state", OLD::forEach);
+    disk.open("state").write(disk.size("state") - Integer.BYTES, ByteBuffer.allocate(100));
+
+    assertThatThrownBy(() -> PieceFile.read(disk, "state")).isInstanceOf(DamagedException.class);
   }
 
   @Test

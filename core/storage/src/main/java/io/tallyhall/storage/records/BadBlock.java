@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * A block whose records a worker did not get.
  *
- * @param readFailed the disk gave an error, which may pass; otherwise the checksum failed
+ * @param readFailed the disk gave an error, which may pass; otherwise it is damaged or foreign
  */
 record BadBlock(RecordFile file, int block, boolean readFailed) {
   /** Whether other files have its records, or a stored loss stands for them. */

@@ -171,6 +171,10 @@ final class Blocks {
       return sound;
     }
 
+    final void skipBlock() {
+      at = end;
+    }
+
     /** Moves to the block's next record; false if there is none. */
     final boolean nextInBlock() {
       if (at == end) {

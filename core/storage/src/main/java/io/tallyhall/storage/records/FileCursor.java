@@ -90,8 +90,11 @@ final class FileCursor extends Blocks.Reader {
     }
     long offset = source.index.offset(block);
     int length = (int) (source.index.offset(block + 1) - offset);
-    boolean sound = start(buffer, (int) (offset - bufferOffset), length);
+    int at = (int) (offset - bufferOffset);
+    boolean sound =
+        start(buffer, at, length) && source.proofs.belongs(source, block, buffer, at, length);
     if (!sound) {
+      skipBlock();
       badBlocks.add(new BadBlock(source, block, false));
     }
     block++;

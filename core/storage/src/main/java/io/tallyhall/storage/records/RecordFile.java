@@ -37,6 +37,7 @@ final class RecordFile {
   final FileSummary summary;
   final BlockIndex index;
   final KeyFilter filter;
+  final BlockProofs proofs;
   final Disk.File file;
 
   /** Blocks whose loss is already accounted for. Decision thread only. */
@@ -68,10 +69,12 @@ final class RecordFile {
   /** Whether it may be under its {@link Tombstones tombstone's} name. */
   boolean buried;
 
-  RecordFile(FileSummary summary, BlockIndex index, KeyFilter filter, Disk.File file) {
+  RecordFile(
+      FileSummary summary, BlockIndex index, KeyFilter filter, BlockProofs proofs, Disk.File file) {
     this.summary = summary;
     this.index = index;
     this.filter = filter;
+    this.proofs = proofs;
     this.file = file;
     arriving = summary.origin() != 0;
   }
@@ -87,7 +90,9 @@ final class RecordFile {
       byte[] index = new byte[summary.indexBytes()];
       KeyFilter filter = KeyFilter.emptyFor(environment.memory(), summary, folds);
       if (readSoundly(reader, summary, index, filter, new byte[(int) trailerBytes])) {
-        return Optional.of(new RecordFile(summary, new BlockIndex(index), filter, file));
+        var blocks = new BlockIndex(index);
+        return Optional.of(
+            new RecordFile(summary, blocks, filter, BlockProofs.none(blocks.blocks()), file));
       }
       filter.free();
     }
@@ -129,7 +134,7 @@ final class RecordFile {
     KeyFilter smaller = KeyFilter.emptyFor(memory, summary, folds);
     smaller.foldIn(0, filter.words);
     filter.free();
-    return new RecordFile(summary, index, smaller, file);
+    return new RecordFile(summary, index, smaller, proofs, file);
   }
 
   /** The least that hold all these files, of which there must be one. */

@@ -12,6 +12,7 @@ import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.LargeFileWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class RecordFileWriter {
   private final LargeFileWriter appender;
   private final Blocks.Writer blocks;
   private final ByteWriter index = new ByteWriter();
+  private final IntStream.Builder blockChecksums = IntStream.builder();
   private final long[] hashes = new long[HASH_BATCH];
 
   /** Not the blocks' own kind of checksum, which would largely cancel out over them. */
@@ -131,7 +133,7 @@ final class RecordFileWriter {
 
   void add(Row row) throws IOException {
     if (blocks.openBytes() >= blockBytes && mayEndBefore(row)) {
-      blocks.endBlock();
+      endBlock();
       appendIfMany();
     }
     if (blocks.openBytes() == 0) {
@@ -148,7 +150,7 @@ final class RecordFileWriter {
       throw new MalformedException("a block fails its checksum");
     }
     if (blocks.openBytes() > 0) {
-      blocks.endBlock();
+      endBlock();
     }
     beginBlock(rows);
     boolean inPlace = allowed.holds(rows);
@@ -161,6 +163,7 @@ final class RecordFileWriter {
           "the block that ends at " + last.position() + " is out of place");
     }
     blocks.addEnded(block);
+    noteChecksum();
     appendIfMany();
   }
 
@@ -190,7 +193,8 @@ final class RecordFileWriter {
             checksum,
             filter instanceof RibbonFilter,
             origin);
-    return new RecordFile(summary, finished, filter, file);
+    return new RecordFile(
+        summary, finished, filter, new BlockProofs(blockChecksums.build().toArray()), file);
   }
 
   void abandon() throws IOException {
@@ -232,9 +236,18 @@ final class RecordFileWriter {
     }
   }
 
+  private void endBlock() {
+    blocks.endBlock();
+    noteChecksum();
+  }
+
+  private void noteChecksum() {
+    blockChecksums.add(BlockProofs.checksumBefore(blocks.written().array(), blocks.size()));
+  }
+
   private void endBlocks() throws IOException {
     if (blocks.openBytes() > 0) {
-      blocks.endBlock();
+      endBlock();
     }
     appendBlocks();
   }
