@@ -19,8 +19,38 @@ final class Segments {
   private static final long BUSY_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_RECYCLED = 32;
 
-  /** A segment with its file open. */
-  record Open(Segment segment, Disk.File file) {}
+  /** A segment and its file, which a full disk may have refused to make so far. */
+  static final class Open {
+    private final Disk disk;
+    private final Segment segment;
+    private volatile Disk.@Nullable File file;
+
+    private Open(Disk disk, Segment segment) {
+      this.disk = disk;
+      this.segment = segment;
+    }
+
+    Segment segment() {
+      return segment;
+    }
+
+    /** Blocks. */
+    Disk.File file() throws IOException {
+      Disk.File opened = file;
+      if (opened == null) {
+        opened = disk.open(Segment.prepare(disk, segment.number, 0).name());
+        file = opened;
+      }
+      return opened;
+    }
+
+    private void close() throws IOException {
+      Disk.File opened = file;
+      if (opened != null) {
+        opened.close();
+      }
+    }
+  }
 
   private final Environment environment;
   private final StorageSettings settings;
@@ -42,8 +72,19 @@ final class Segments {
     filled = new ArrayDeque<>(found);
     filledBytes = found.stream().mapToLong(segment -> segment.usedBytes).sum();
     nextNumber = found.isEmpty() ? 1 : found.getLast().number + 1;
-    current = open(Segment.prepare(environment.disk(), nextNumber++, settings.minSegmentBytes()));
+    current = begin(nextNumber++);
     currentSinceNanos = environment.clock().nanos();
+  }
+
+  /**
+   * Only a running node frees its expired keys, so a disk that refuses the file must not end it.
+   */
+  private Open begin(long number) throws IOException {
+    try {
+      return open(Segment.prepare(environment.disk(), number, settings.minSegmentBytes()));
+    } catch (Disk.FullException _) {
+      return new Open(environment.disk(), new Segment(number, 0));
+    }
   }
 
   /**
@@ -107,7 +148,10 @@ final class Segments {
   }
 
   List<String> names() {
-    List<String> names = new ArrayList<>(List.of(current.segment().name()));
+    List<String> names = new ArrayList<>();
+    if (current.file != null) {
+      names.add(current.segment().name());
+    }
     filled.forEach(segment -> names.add(segment.name()));
     if (next != null) {
       names.add(next.segment().name());
@@ -143,9 +187,9 @@ final class Segments {
   }
 
   void close() throws IOException {
-    current.file().close();
+    current.close();
     if (next != null) {
-      next.file().close();
+      next.close();
     }
   }
 
@@ -182,13 +226,15 @@ final class Segments {
   }
 
   private Open open(Segment segment) throws IOException {
-    return new Open(segment, environment.disk().open(segment.name()));
+    Open open = new Open(environment.disk(), segment);
+    open.file = environment.disk().open(segment.name());
+    return open;
   }
 
   private void closeInBackground(Open open) {
     inBackground(
         () -> {
-          open.file().close();
+          open.close();
           return open;
         });
   }

@@ -9,6 +9,7 @@ import io.tallyhall.platform.fake.FailingReads;
 import io.tallyhall.platform.fake.FakeMachine;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -244,6 +245,27 @@ class SharedLogTest {
     machine.failReads((name, _, _) -> name.startsWith("log-") && left[0]-- > 0);
     assertThat(open(0).isDamaged()).isFalse();
     assertThat(replayed).hasSize(5);
+  }
+
+  @Test
+  void itOpensOnADiskThatRefusesNewFilesAndGoesOnOnceThereIsRoom() throws IOException {
+    commit(open(0), 5);
+    machine.disk().refuseFilesWhenFull();
+    machine.disk().setCapacity(machine.disk().usedBytes());
+    machine.powerCut();
+
+    SharedLog log = open(0);
+    commit(log, 1);
+    assertThat(log.hasRoom()).isFalse();
+    assertThat(machine.disk().list()).containsAll(log.files());
+
+    machine.disk().setCapacity(Long.MAX_VALUE);
+    machine.advanceMillis(DiskFailures.RETRY_MS);
+    commit(log, 50);
+    assertThat(log.hasRoom()).isTrue();
+    machine.powerCut();
+    assertThat(open(0).isDamaged()).isFalse();
+    assertThat(replayed).hasSize(56);
   }
 
   private SharedLog open(long from) throws IOException {

@@ -41,6 +41,7 @@ public final class MemoryDisk implements Disk {
   private long syncs;
   private long crashAtOperation = NEVER;
   private boolean failNextSync;
+  private boolean refusesFilesWhenFull;
   private int process;
   private int openFiles;
 
@@ -67,6 +68,11 @@ public final class MemoryDisk implements Disk {
   /** Writes that would take the files beyond this size throw {@link FullException}. */
   public void setCapacity(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** As XFS does, and any disk that is out of inodes. */
+  public void refuseFilesWhenFull() {
+    refusesFilesWhenFull = true;
   }
 
   /** The process ends: its open files are dead, and a planned crash is called off. */
@@ -156,8 +162,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
-  public Disk.File open(String name) {
+  public Disk.File open(String name) throws FullException {
     if (!files.containsKey(name)) {
+      if (refusesFilesWhenFull && freeBytes() == 0) {
+        throw new FullException("no room for " + name);
+      }
       MemoryFile made = new MemoryFile();
       changeNames(names -> names.put(name, made));
     }
