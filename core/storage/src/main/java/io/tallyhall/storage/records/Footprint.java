@@ -13,6 +13,10 @@ record Footprint(long diskBytes, long memoryBytes) {
     return new Footprint(diskBytes + other.diskBytes, memoryBytes + other.memoryBytes);
   }
 
+  Footprint times(int count) {
+    return new Footprint(count * diskBytes, count * memoryBytes);
+  }
+
   /** How much more this is, if any. */
   Footprint beyond(Footprint other) {
     return new Footprint(

@@ -7,13 +7,15 @@ import io.tallyhall.api.bytes.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records that an import need not write, since the store has them in sound blocks. Arriving
- * files are in order of position, so each is compared in one pass. Used by one worker at a time.
+ * The records that need not be written, since the store has them in sound blocks. Arriving files
+ * are in order of position, so each is compared in one pass. Used by one worker at a time.
  */
 final class KnownRecords {
   /** One of the store's files, and how far it has been compared. */
@@ -53,6 +55,7 @@ final class KnownRecords {
   }
 
   private final List<Own> files = new ArrayList<>();
+  private final Map<Window, List<Own>> byWindow = new HashMap<>();
   private List<Own> ofWindow = List.of();
   private Window window = Window.of(0);
   private long[] hashes = new long[256];
@@ -69,8 +72,23 @@ final class KnownRecords {
       own.cursor = null;
     }
     window = arriving;
-    var times = new RecordSpan(Bounds.ALL, window.startMs(), window.endMs() - 1);
-    ofWindow = files.stream().filter(own -> own.file.summary.span().overlaps(times)).toList();
+    ofWindow = filesOf(window);
+  }
+
+  /** For rows of any time, in order of position, in place of files. */
+  boolean has(Row row) {
+    long hash = Row.hash(row.workspace, row.keyHigh, row.keyLow);
+    for (Own own : byWindow.computeIfAbsent(Window.of(row.endedAtMs), this::filesOf)) {
+      if (row.isWithin(own.file.bounds()) && own.file.filter.mayHold(hash) && own.has(row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Own> filesOf(Window wanted) {
+    var times = new RecordSpan(Bounds.ALL, wanted.startMs(), wanted.endMs() - 1);
+    return files.stream().filter(own -> own.file.summary.span().overlaps(times)).toList();
   }
 
   /** The numbers of the block's rows that the store has. */

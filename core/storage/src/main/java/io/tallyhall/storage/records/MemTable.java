@@ -137,6 +137,10 @@ final class MemTable {
     row.payloadLength = payloadStarts[number + 1] - row.payloadOffset;
   }
 
+  MemTable emptyTwin() {
+    return new MemTable(capacity(), scatter);
+  }
+
   MemTable cleared() {
     Arrays.fill(slots, 0);
     size = 0;

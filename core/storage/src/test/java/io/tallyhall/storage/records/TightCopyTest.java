@@ -157,6 +157,26 @@ class TightCopyTest {
     assertThatThrownBy(() -> copy(Bounds.ALL)).isInstanceOf(RecordImport.NoRoomException.class);
   }
 
+  @Test
+  void aStartDoesNotFileAgainWhatItReplaysAndStillExportsIt() throws IOException {
+    put(target, keys.subList(0, KEYS - 100));
+    leaveRoomForOneCopy("index memory");
+
+    target.store.beginReplay();
+    long mark = target.store.mark();
+    keys.forEach(key -> put(target, key));
+    target.store.endReplay();
+    target.flush();
+
+    assertThat(target.store.stats().records()).isEqualTo(KEYS);
+    assertThat(target.store.shortage()).isNull();
+    target.assertHolds(records);
+    TestStore other = new TestStore(3, SETTINGS);
+    other.importAll(
+        Bounds.ALL, target.drain(target.store.exportFiles(RecordSpan.ALL, mark, List.of())));
+    other.assertHolds(records);
+  }
+
   private void put(TestStore node, List<Position> some) {
     for (Position key : some) {
       put(node, key);
