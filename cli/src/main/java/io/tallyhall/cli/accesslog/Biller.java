@@ -2,34 +2,47 @@ package io.tallyhall.cli.accesslog;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.cli.accesslog.BatchAttempt.Result;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the waiting lines. Those that stay undecided go round, and hold up no others. */
+/**
+ * Sends the waiting lines. A batch lasts as long as its slowest line, so the lines of a workspace
+ * that has lately been refused go round by themselves, and nobody waits for them.
+ */
 public final class Biller {
-  /** Of new batches, and as many of those that have been tried. */
+  /** Of new batches, and as many of those that have been tried, and of those that are stalled. */
   private static final int BATCHES_AT_ONCE = 8;
 
-  private static final Set<String> DONE = Set.of("committed", "refunded");
-  private static final Set<String> NOTHING_DONE_YET = Set.of("busy", "moving", "unauthorized");
+  private static final int MOST_UNDER_WAY = 3 * BATCHES_AT_ONCE;
+
+  /** Longer than a node takes to refuse a call. */
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Any number of threads may call it. */
   public interface Cluster {
     /** Throws only if nothing was done, and trying again cannot help. */
     Reply send(List<ObjectNode> requests) throws IOException;
+
+    /** Looks for a node that serves. From now on, only that epoch or a later one will do. */
+    default Contact reach(long epoch) {
+      return new Contact(epoch, null);
+    }
   }
 
   /**
@@ -38,11 +51,21 @@ public final class Biller {
    */
   public record Reply(List<JsonNode> answers, boolean hasDoubt) {}
 
+  /**
+   * @param problem null if a node serves
+   */
+  public record Contact(long epoch, @Nullable String problem) {}
+
   private final StateFolder state;
   private final Cluster cluster;
-  private final Queue<Path> tried = new ConcurrentLinkedQueue<>();
-  private final AtomicLong done = new AtomicLong();
-  private volatile @Nullable String lastRefusal;
+  private final Queue<Result> tried = new ArrayDeque<>();
+  private final Queue<Result> stalled = new ArrayDeque<>();
+  private final List<Future<Result>> unawaited = new ArrayList<>();
+  private final Map<String, Long> refusedAtNanos = new HashMap<>();
+  private final Semaphore sending = new Semaphore(MOST_UNDER_WAY, true);
+  private final AtomicBoolean isStopping = new AtomicBoolean();
+  private long done;
+  private @Nullable String lastRefusal;
 
   Biller(StateFolder state, Cluster cluster) {
     this.state = state;
@@ -51,11 +74,12 @@ public final class Biller {
 
   /** The lines that this run has seen billed or refunded. */
   long done() {
-    return done.get();
+    return done;
   }
 
   boolean hasWaiting() {
-    return !tried.isEmpty() || !state.untried().isEmpty();
+    return !(tried.isEmpty() && stalled.isEmpty() && unawaited.isEmpty())
+        || !state.untried().isEmpty();
   }
 
   /** Why the last step left a line waiting; null if it left none. */
@@ -63,61 +87,95 @@ public final class Biller {
     return lastRefusal;
   }
 
-  /** Tries a few batches once. */
+  /** Tries a few batches once. A line that is sent grows old, so none is while no node serves. */
   void step() throws IOException, InterruptedException {
     lastRefusal = null;
-    List<Path> batches = new ArrayList<>();
-    for (Queue<Path> queue : List.of(state.untried(), tried)) {
-      Stream.generate(queue::poll)
-          .limit(Math.min(BATCHES_AT_ONCE, queue.size()))
-          .forEach(batches::add);
+    for (Future<Result> ended : unawaited.stream().filter(Future::isDone).toList()) {
+      unawaited.remove(ended);
+      await(ended);
     }
-    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Future<Path> sent :
-          batches.stream().map(batch -> threads.submit(() -> send(batch))).toList()) {
-        sent.get();
+    Contact contact = cluster.reach(state.epoch());
+    if (contact.problem() != null) {
+      lastRefusal = hasWaiting() ? contact.problem() : null;
+      return;
+    }
+    state.noteEpoch(contact.epoch());
+    List<Future<Result>> awaited = new ArrayList<>();
+    Set<String> heldBack = stalledWorkspaces();
+    while (awaited.size() < BATCHES_AT_ONCE && !tried.isEmpty()) {
+      Result last = tried.remove();
+      if (heldBack.containsAll(last.workspaces())) {
+        stalled.add(last);
+      } else {
+        awaited.add(start(last.batch(), heldBack));
       }
+    }
+    for (int i = 0; i < BATCHES_AT_ONCE && !state.untried().isEmpty(); i++) {
+      awaited.add(start(state.untried().remove(), heldBack));
+    }
+    while (unawaited.size() < BATCHES_AT_ONCE && !stalled.isEmpty()) {
+      unawaited.add(start(stalled.remove().batch(), Set.of()));
+    }
+    for (Future<Result> each : awaited) {
+      await(each);
+    }
+  }
+
+  private Set<String> stalledWorkspaces() {
+    if (refusedAtNanos.values().removeIf(at -> System.nanoTime() - at > STALL_NANOS)) {
+      tried.addAll(stalled);
+      stalled.clear();
+    }
+    return Set.copyOf(refusedAtNanos.keySet());
+  }
+
+  private Future<Result> start(Path batch, Set<String> heldBack) throws InterruptedException {
+    sending.acquire();
+    var attempt =
+        new FutureTask<>(
+            () -> {
+              try {
+                return new BatchAttempt(state, cluster, batch).run(heldBack);
+              } finally {
+                sending.release();
+              }
+            });
+    Thread.startVirtualThread(attempt);
+    return attempt;
+  }
+
+  private void await(Future<Result> attempt) throws IOException, InterruptedException {
+    Result result;
+    try {
+      result = attempt.get();
     } catch (ExecutionException e) {
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
       throw new IOException(cause.getMessage(), cause);
     }
+    done += result.done();
+    result
+        .refusals()
+        .forEach(
+            (workspace, why) -> {
+              refusedAtNanos.put(workspace, System.nanoTime());
+              lastRefusal = why;
+            });
+    if (!result.workspaces().isEmpty()) {
+      tried.add(result);
+    }
   }
 
-  private Path send(Path batch) throws IOException {
-    List<WaitingLine> lines = state.readBatch(batch);
-    Instant now = Instant.now();
-    List<WaitingLine> sent = lines.stream().map(line -> line.sentAt(now)).toList();
-    if (!sent.equals(lines)) {
-      state.replaceBatch(batch, sent);
-    }
-    Reply reply;
+  /**
+   * From any thread. It begins no more attempts, and gives those under way a while to end, since
+   * their lines would otherwise count as sent without an answer.
+   */
+  void stop() {
     try {
-      reply = cluster.send(sent.stream().map(WaitingLine::request).toList());
-    } catch (IOException refused) {
-      state.replaceBatch(batch, lines);
-      throw refused;
+      var _ =
+          isStopping.getAndSet(true)
+              || sending.tryAcquire(MOST_UNDER_WAY, STALL_NANOS, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
-    List<WaitingLine> left = new ArrayList<>();
-    List<Rejection> rejected = new ArrayList<>();
-    for (int i = 0; i < lines.size(); i++) {
-      String status = reply.answers.get(i).path("status").asText();
-      String why = status + ": " + reply.answers.get(i).path("message").asText();
-      if (DONE.contains(status)) {
-        done.incrementAndGet();
-      } else if (status.equals("unknown") || NOTHING_DONE_YET.contains(status)) {
-        left.add((status.equals("unknown") || reply.hasDoubt ? sent : lines).get(i));
-        lastRefusal = why;
-      } else {
-        rejected.add(lines.get(i).rejected(why));
-      }
-    }
-    state.reject(rejected);
-    if (!left.equals(sent)) {
-      state.replaceBatch(batch, left);
-    }
-    if (!left.isEmpty()) {
-      tried.add(batch);
-    }
-    return batch;
   }
 }

@@ -71,6 +71,13 @@ final class LogCursor {
     }
   }
 
+  /** The log will be read again from its start. */
+  void rewind() {
+    marks.clear();
+    finishedFiles.clear();
+    takenThrough = 0;
+  }
+
   void finish(String stamp) {
     finishedFiles.add(stamp);
     marks.subList(0, Math.max(0, marks.size() - 1)).clear();

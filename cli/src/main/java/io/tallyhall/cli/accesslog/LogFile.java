@@ -5,6 +5,8 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class LogFile implements Closeable {
   private static final Pattern PACKED_OTHERWISE = Pattern.compile(".*\\.(bz2|lz4|xz|zip|zst)");
 
+  private static final String DAMAGED = "it is damaged or cut short, so its lines cannot be read";
+
   private final FileChannel channel;
   private final boolean isGzipped;
   private final byte[] buffer = new byte[32 << 10];
@@ -24,21 +28,40 @@ final class LogFile implements Closeable {
   private int next;
   private int filled;
   private long offset;
+  private final boolean isPackedOtherwise;
   private @Nullable String damage;
-  private final boolean isUnreadable;
 
   LogFile(Path path) throws IOException {
     channel = FileChannel.open(path);
-    isGzipped = path.toString().endsWith(".gz");
-    isUnreadable = PACKED_OTHERWISE.matcher(path.toString()).matches();
-    damage = isUnreadable ? "it is compressed, and not with gzip" : null;
+    var start = ByteBuffer.allocate(Short.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    try {
+      channel.read(start, 0);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+    // nginx can gzip a log under any name.
+    isGzipped = start.getChar(0) == GZIPInputStream.GZIP_MAGIC || path.toString().endsWith(".gz");
+    isPackedOtherwise = PACKED_OTHERWISE.matcher(path.toString()).matches();
   }
 
   boolean isPacked() {
-    return isGzipped || isUnreadable;
+    return isGzipped || isPackedOtherwise;
   }
 
-  /** Why its lines end early, if they do. */
+  /**
+   * Call it before reading. A changed bit can turn lines into other valid ones, and gzip's checksum
+   * comes last. So a damaged file gives no line at all.
+   */
+  void check(boolean mayBeNew) throws IOException {
+    if (isPackedOtherwise) {
+      damage = "it is compressed, and not with gzip";
+    } else if (isGzipped && !(mayBeNew && channel.size() == 0) && !WholeGzip.is(channel)) {
+      damage = DAMAGED;
+    }
+  }
+
+  /** Why its lines cannot be read, if so. */
   @Nullable String damage() {
     return damage;
   }
@@ -74,7 +97,7 @@ final class LogFile implements Closeable {
   }
 
   private boolean fill() throws IOException {
-    if (isUnreadable) {
+    if (damage != null || (isGzipped && channel.size() == 0)) {
       return false;
     }
     try {
@@ -92,8 +115,7 @@ final class LogFile implements Closeable {
       filled = in.read(buffer);
       return filled > 0;
     } catch (ZipException | EOFException e) {
-      damage = "it is damaged or cut short, so some of its lines cannot be read";
-      in = InputStream.nullInputStream();
+      damage = DAMAGED;
       filled = 0;
       return false;
     }

@@ -14,8 +14,11 @@ public final class LogFollower implements Closeable {
 
   private static final long POLL_MS = 250;
 
+  /** For catching up with files that are being rotated or written. */
+  private static final int MOST_SCANS = 8;
+
   /**
-   * @param isComplete false if lines still wait, or a file could not be read
+   * @param isComplete false if lines still wait, or a file could not be read to its end
    */
   public record Totals(long billed, long rejected, boolean isComplete) {}
 
@@ -23,7 +26,7 @@ public final class LogFollower implements Closeable {
   private final StateFolder state;
   private final Biller biller;
   private final Consumer<String> notices;
-  private Set<String> unreadable = Set.of();
+  private Set<String> problems = Set.of();
   private long nextNoticeNanos = System.nanoTime();
 
   public LogFollower(
@@ -47,8 +50,7 @@ public final class LogFollower implements Closeable {
   public void follow() throws IOException, InterruptedException {
     while (true) {
       read(false);
-      boolean hasDecided = bill();
-      if (state.untried().isEmpty() && !(hasDecided && biller.hasWaiting())) {
+      if (!billFurther()) {
         Thread.sleep(POLL_MS);
       }
     }
@@ -57,44 +59,71 @@ public final class LogFollower implements Closeable {
   /** Bills what the files have now. It gives up once nothing has been decided for that long. */
   public Totals catchUp(Duration patience) throws IOException, InterruptedException {
     boolean hasUnread = true;
+    int scansLeft = MOST_SCANS;
     long decidedAtNanos = System.nanoTime();
-    while ((hasUnread || biller.hasWaiting())
+    while (((hasUnread && scansLeft > 0) || biller.hasWaiting())
         && System.nanoTime() - decidedAtNanos < patience.toNanos()) {
-      if (hasUnread) {
-        read(true);
-        hasUnread = state.isFull();
-        decidedAtNanos = hasUnread ? decidedAtNanos : System.nanoTime();
+      if (hasUnread && scansLeft > 0) {
+        hasUnread = read(true);
+        if (!state.isFull()) {
+          scansLeft--;
+          decidedAtNanos = System.nanoTime();
+        }
       }
-      if (bill()) {
-        decidedAtNanos = System.nanoTime();
-      } else if (biller.hasWaiting() && state.untried().isEmpty()) {
+      long before = decided();
+      long epoch = state.epoch();
+      if (!billFurther() && (hasUnread || biller.hasWaiting())) {
         Thread.sleep(POLL_MS);
       }
+      decidedAtNanos = decided() > before ? System.nanoTime() : decidedAtNanos;
+      if (state.epoch() != epoch) {
+        hasUnread = true;
+        scansLeft = MOST_SCANS;
+      }
     }
-    boolean isComplete = !hasUnread && !biller.hasWaiting() && unreadable.isEmpty();
-    return new Totals(biller.done(), state.rejections(), isComplete);
+    return new Totals(biller.done(), state.rejections(), !hasUnread && !biller.hasWaiting());
   }
 
-  void read(boolean isLast) throws IOException {
-    Set<String> before = unreadable;
-    unreadable = new LogScanner(listing, state, isLast).scan();
-    unreadable.stream().filter(problem -> !before.contains(problem)).forEach(notices);
+  /** Returns whether lines may be left. */
+  boolean read(boolean isLast) throws IOException {
+    Set<String> before = problems;
+    LogScanner.Outcome outcome = new LogScanner(listing, state, isLast).scan();
+    problems = outcome.problems();
+    problems.stream().filter(problem -> !before.contains(problem)).forEach(notices);
+    return outcome.shouldRepeat();
+  }
+
+  /** Returns whether another step is worth taking at once. */
+  private boolean billFurther() throws IOException, InterruptedException {
+    int untried = state.untried().size();
+    return (bill() && biller.hasWaiting())
+        || (state.untried().size() < untried && !state.untried().isEmpty());
+  }
+
+  private long decided() {
+    return biller.done() + state.rejections();
   }
 
   /** Returns whether any line was decided. */
   boolean bill() throws IOException, InterruptedException {
-    long before = biller.done() + state.rejections();
+    long before = decided();
     biller.step();
     if (biller.lastRefusal() != null && System.nanoTime() - nextNoticeNanos >= 0) {
       nextNoticeNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
       String full = state.isFull() ? ", and are so many that the log is not being read" : "";
       notices.accept("Lines wait for the cluster" + full + ": " + biller.lastRefusal());
     }
-    return biller.done() + state.rejections() > before;
+    return decided() > before;
+  }
+
+  /** For a process that is told to end. Any thread may call it. */
+  public void stopSending() {
+    biller.stop();
   }
 
   @Override
   public void close() throws IOException {
+    stopSending();
     state.close();
   }
 }

@@ -13,7 +13,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a log and the files that it has been rotated to. */
 public final class LogListing {
@@ -27,9 +29,21 @@ public final class LogListing {
   }
 
   /**
-   * @param stamp changes if another file takes its name, or if a rotated one is written to
+   * @param identity changes if another file takes its name
+   * @param stamp also changes if it is written to
    */
-  record Found(Path path, Role role, long changedAtMs, String stamp) {}
+  record Found(Path path, Role role, long changedAtMs, String identity, String stamp) {
+    /** What stays the same until the next rotation. */
+    String place() {
+      return path + " " + (role == Role.CURRENT ? identity : stamp);
+    }
+
+    /** Null if its name is now another file's, or nobody's. */
+    @Nullable Found again() throws IOException {
+      Found now = find(path, role);
+      return now != null && now.identity.equals(identity) ? now : null;
+    }
+  }
 
   private final Path log;
   private final List<Path> rotated;
@@ -70,7 +84,7 @@ public final class LogListing {
     roles.put(log, Role.CURRENT);
     List<Found> found = new ArrayList<>();
     for (Map.Entry<Path, Role> each : roles.entrySet()) {
-      addIfThere(each.getKey(), each.getValue(), found);
+      Optional.ofNullable(find(each.getKey(), each.getValue())).ifPresent(found::add);
     }
     found.sort(
         Comparator.comparing((Found file) -> file.role == Role.CURRENT)
@@ -90,16 +104,17 @@ public final class LogListing {
     return files;
   }
 
-  private static void addIfThere(Path path, Role role, List<Found> found) throws IOException {
+  private static @Nullable Found find(Path path, Role role) throws IOException {
     BasicFileAttributes file;
     try {
       file = Files.readAttributes(path, BasicFileAttributes.class);
     } catch (NoSuchFileException rotatedMeanwhile) {
-      return;
+      return null;
     }
-    if (file.isRegularFile()) {
-      String state = role == Role.CURRENT ? "" : " " + file.size() + " " + file.lastModifiedTime();
-      found.add(new Found(path, role, file.lastModifiedTime().toMillis(), file.fileKey() + state));
-    }
+    String identity = String.valueOf(file.fileKey());
+    String stamp = identity + " " + file.size() + " " + file.lastModifiedTime();
+    return file.isRegularFile()
+        ? new Found(path, role, file.lastModifiedTime().toMillis(), identity, stamp)
+        : null;
   }
 }

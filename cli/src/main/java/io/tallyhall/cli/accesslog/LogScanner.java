@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One look at a log and its rotated files, which copies their new lines to the state folder. */
@@ -24,16 +25,22 @@ final class LogScanner {
   /** With so much of lines, a batch stays within the bounds of a request. */
   private static final int BATCH_BYTES = 256 << 10;
 
+  /** A namesake is no log if none of so many lines is a log's. */
+  private static final int LINES_TO_JUDGE = 1_000;
+
+  /**
+   * @param problems a sentence for each file that could not be read to its end
+   * @param shouldRepeat whether another look may find lines that were there during this one
+   */
+  record Outcome(Set<String> problems, boolean shouldRepeat) {}
+
   private final LogListing listing;
   private final StateFolder state;
   private final boolean isLast;
-
-  /** A line that is no later may have been billed before, so it says how old it is. */
-  private final long readThroughMs;
-
+  private final LineAges ages;
   private final Set<LogCursor> inUse = new HashSet<>();
   private final Set<String> heads = new HashSet<>();
-  private final Set<String> unreadable = new HashSet<>();
+  private final Set<String> problems = new HashSet<>();
   private boolean hasSeenAll = true;
 
   /**
@@ -43,61 +50,119 @@ final class LogScanner {
     this.listing = listing;
     this.state = state;
     this.isLast = isLast;
-    readThroughMs = state.readThroughMs();
+    ages = new LineAges(state.readThroughMs());
   }
 
-  /** Returns a sentence for each file that could not be read this time. */
-  Set<String> scan() throws IOException {
+  Outcome scan() throws IOException {
     List<Found> files = listing.list();
     for (Found found : files) {
       try {
         visit(found);
       } catch (NoSuchFileException rotatedMeanwhile) {
-        hasSeenAll = false;
+        // Going on would put newer lines before this file's, which would then pass for copies.
+        return new Outcome(problems, true);
       } catch (IOException e) {
         hasSeenAll = false;
-        unreadable.add("Cannot read " + found.path() + ": " + e);
+        problems.add("Cannot read " + found.path() + ": " + e);
       }
     }
-    if (hasSeenAll && stampsOf(files).equals(stampsOf(listing.list()))) {
-      forgetWhatIsGone(stampsOf(files));
+    List<Found> afterwards = listing.list();
+    boolean isSettled =
+        hasSeenAll && each(files, Found::place).equals(each(afterwards, Found::place));
+    if (isSettled) {
+      forgetWhatIsGone(each(afterwards, Found::stamp));
     }
-    return unreadable;
+    return new Outcome(problems, !isSettled || !problems.isEmpty());
   }
 
-  private static Set<String> stampsOf(List<Found> files) {
-    return Set.copyOf(files.stream().map(Found::stamp).toList());
+  private static Set<String> each(List<Found> files, Function<Found, String> part) {
+    return Set.copyOf(files.stream().map(part).toList());
   }
 
-  private void visit(Found found) throws IOException {
+  private void visit(Found listed) throws IOException {
     for (LogCursor cursor : state.cursors()) {
-      if (cursor.finishedFiles.contains(found.stamp())) {
+      if (cursor.finishedFiles.contains(listed.stamp())) {
         inUse.add(cursor);
+        noteRotation(listed, cursor);
         return;
       }
     }
-    boolean isQuiet =
-        found.role() != Role.CURRENT
-            && (isLast || Math.abs(System.currentTimeMillis() - found.changedAtMs()) > QUIET_MS);
-    try (var file = new LogFile(found.path())) {
-      if (state.isFull() || (file.isPacked() && !isQuiet)) {
+    try (var file = new LogFile(listed.path())) {
+      // Only now is it sure which file has been opened.
+      Found found = listed.again();
+      if (found == null) {
+        throw new NoSuchFileException(listed.path().toString());
+      }
+      boolean isCurrent = found.role() == Role.CURRENT;
+      boolean isQuiet =
+          (!isCurrent || file.isPacked())
+              && (isLast || Math.abs(System.currentTimeMillis() - found.changedAtMs()) > QUIET_MS);
+      if (state.isFull() || (file.isPacked() && !isQuiet && !isCurrent)) {
         hasSeenAll = false;
-        return;
+      } else {
+        file.check(isCurrent);
+        visit(found, file, isQuiet);
       }
-      LogLine first = file.lineAt(0);
-      String head = first == null ? "" : first.hash();
-      heads.add(head);
-      boolean isValid = first != null && LoggedCall.isValid(first);
-      boolean isKnown = state.cursors().stream().anyMatch(cursor -> cursor.head.equals(head));
-      boolean hasBegun = first == null ? file.damage() != null : first.isWhole() || isQuiet;
-      if (isValid || (hasBegun && (isKnown || found.role() != Role.NAMESAKE))) {
-        LogCursor cursor = cursorFor(file, head, isQuiet || found.role() == Role.CURRENT);
-        if (cursor != null && read(found, file, cursor, isQuiet)) {
-          noteEnd(found, file, cursor, isQuiet);
-        } else {
-          hasSeenAll = false;
-        }
+    }
+  }
+
+  private void visit(Found found, LogFile file, boolean isQuiet) throws IOException {
+    LogLine first = file.lineAt(0);
+    if (first == null && file.damage() == null) {
+      return;
+    }
+    String head = first == null ? "" : first.hash();
+    heads.add(head);
+    if (!isQuiet && (first == null || !(first.isWhole() || LoggedCall.isValid(first)))) {
+      hasSeenAll &= first != null;
+      noteUnfinishedLine(found);
+    } else if (first != null && found.role() == Role.NAMESAKE && !isALog(file, head)) {
+      passOver(found, head);
+    } else {
+      LogCursor cursor = cursorFor(file, head, isQuiet || found.role() == Role.CURRENT);
+      if (cursor != null && read(found, file, cursor, isQuiet)) {
+        noteEnd(found, file, cursor, isQuiet);
+      } else {
+        hasSeenAll = false;
       }
+    }
+  }
+
+  private boolean isALog(LogFile file, String head) throws IOException {
+    if (cursorWith(head) != null) {
+      return true;
+    }
+    file.seek(0);
+    LogLine line = file.nextLine();
+    for (int i = 1; i < LINES_TO_JUDGE && line != null && !LoggedCall.isOfALog(line); i++) {
+      line = file.nextLine();
+    }
+    return line != null && LoggedCall.isOfALog(line);
+  }
+
+  private @Nullable LogCursor cursorWith(String head) {
+    return state.cursors().stream().filter(it -> it.head.equals(head)).findAny().orElse(null);
+  }
+
+  /** Names it once, even if it grows, since it may be where these very notices go. */
+  private void passOver(Found found, String head) {
+    LogCursor cursor = cursorWith("no log " + head);
+    if (cursor == null) {
+      cursor = LogCursor.of("no log " + head, List.of());
+      cursor.wasRotated = true;
+      rejectRest(
+          "its name begins like the log's, but its lines are no log's", found.path(), cursor);
+      state.cursors().add(cursor);
+      state.commit(List.of());
+    }
+    cursor.finishedFiles.removeIf(stamp -> stamp.startsWith(found.identity() + " "));
+    cursor.finish(found.stamp());
+    inUse.add(cursor);
+  }
+
+  private void noteUnfinishedLine(Found found) {
+    if (isLast) {
+      problems.add("The last line of " + found.path() + " is unfinished");
     }
   }
 
@@ -153,6 +218,9 @@ final class LogScanner {
       boolean takesLast =
           last.end() != cursor.takenThrough && (isQuiet || LoggedCall.isValid(last));
       take(found.path(), takesLast ? lines : lines.subList(0, lines.size() - 1), cursor);
+      if (!takesLast && last.end() != cursor.takenThrough) {
+        noteUnfinishedLine(found);
+      }
       return true;
     }
     return false;
@@ -182,9 +250,12 @@ final class LogScanner {
     for (LogLine line : lines) {
       try {
         if (!line.text().isBlank() || line.isTooLong()) {
-          ObjectNode request = requestOf(LoggedCall.parse(line));
+          LoggedCall call = LoggedCall.parse(line);
+          ObjectNode request = requestOf(line, call);
           if (request != null) {
-            waiting.add(new WaitingLine(file.toString(), line.start(), line.text(), request));
+            boolean isReadAgain = call.timeMs() <= state.readAgainThroughMs();
+            waiting.add(
+                new WaitingLine(file.toString(), line.start(), line.text(), request, isReadAgain));
           }
         }
       } catch (InvalidRequestException e) {
@@ -199,23 +270,28 @@ final class LogScanner {
     state.commit(waiting);
   }
 
-  private @Nullable ObjectNode requestOf(LoggedCall call) {
+  private @Nullable ObjectNode requestOf(LogLine line, LoggedCall call) {
     state.noteRead(call.timeMs());
-    if (call.request() != null && call.timeMs() <= readThroughMs) {
+    if (call.request() != null && ages.mayHaveBeenRead(line, call.timeMs())) {
       WaitingLine.date(call.request(), Instant.ofEpochMilli(call.timeMs()));
     }
     return call.request();
   }
 
   private void noteEnd(Found found, LogFile file, LogCursor cursor, boolean isQuiet) {
-    boolean isNews = isQuiet || (found.role() != Role.CURRENT && !cursor.wasRotated);
     if (isQuiet) {
       if (file.damage() != null) {
         rejectRest(file.damage(), found.path(), cursor);
       }
       cursor.finish(found.stamp());
+      cursor.wasRotated |= found.role() != Role.CURRENT;
+      state.commit(List.of());
     }
-    if (isNews) {
+    noteRotation(found, cursor);
+  }
+
+  private void noteRotation(Found found, LogCursor cursor) {
+    if (found.role() != Role.CURRENT && !cursor.wasRotated) {
       cursor.wasRotated = true;
       state.commit(List.of());
     }

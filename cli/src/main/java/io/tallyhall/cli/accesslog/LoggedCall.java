@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,12 @@ record LoggedCall(long timeMs, @Nullable ObjectNode request) {
     } catch (InvalidRequestException e) {
       return false;
     }
+  }
+
+  /** Whether it is meant for this command, though it may be bad. */
+  static boolean isOfALog(LogLine line) {
+    String text = line.text();
+    return Stream.of("\"amounts\"", "\"refund\"", "\"DownstreamStatus\"").anyMatch(text::contains);
   }
 
   private static JsonNode readJson(byte[] bytes) {

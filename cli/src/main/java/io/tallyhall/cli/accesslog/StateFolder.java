@@ -3,9 +3,10 @@ package io.tallyhall.cli.accesslog;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.tallyhall.server.runtime.DurableFiles;
 import java.io.Closeable;
@@ -14,6 +15,9 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +25,7 @@ import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What outlasts a run: the cursors, the lines that wait, and those that were rejected. A batch of
@@ -28,15 +33,25 @@ import java.util.function.Consumer;
  * or neither. A failure to write is unchecked, and ends the run.
  */
 final class StateFolder implements Closeable {
-  private static final JsonMapper JSON =
-      JsonMapper.builder()
-          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .build();
+  private static final JsonMapper JSON = new JsonMapper();
   private static final String PROGRESS = "progress.json";
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int BLOCK_BYTES = 4_096;
 
-  private record Progress(int version, long batches, long readThroughMs, List<LogCursor> cursors) {}
+  /**
+   * Version 1 has only the first four.
+   *
+   * @param epoch of the cluster that has billed these lines; null until one has been reached
+   * @param madeAt when this very file was created, which no copy of it keeps
+   */
+  private record Progress(
+      @JsonProperty(required = true) int version,
+      @JsonProperty(required = true) long batches,
+      @JsonProperty(required = true) long readThroughMs,
+      @JsonProperty(required = true) List<LogCursor> cursors,
+      @Nullable Long epoch,
+      long readAgainThroughMs,
+      @Nullable String madeAt) {}
 
   private final Path progressFile;
   private final Path waitingFolder;
@@ -49,6 +64,8 @@ final class StateFolder implements Closeable {
   private final AtomicLong waitingBytes = new AtomicLong();
   private long batches;
   private long rejections;
+  private @Nullable Long epoch;
+  private long readAgainThroughMs;
 
   /** At first the present, since a folder that was lost may have billed what a log has already. */
   private long readThroughMs = System.currentTimeMillis();
@@ -77,15 +94,20 @@ final class StateFolder implements Closeable {
   }
 
   private void recover() throws IOException {
-    boolean hasProgress = Files.exists(progressFile);
-    if (hasProgress) {
-      Progress progress = read(progressFile, Progress.class);
-      if (progress.version != VERSION) {
+    Progress progress = Files.exists(progressFile) ? read(progressFile, Progress.class) : null;
+    if (progress != null) {
+      if (progress.version > VERSION) {
         throw new IOException(progressFile + " is from a later release");
       }
       batches = progress.batches;
       readThroughMs = progress.readThroughMs;
+      epoch = progress.epoch;
+      readAgainThroughMs = progress.readAgainThroughMs;
       cursors.addAll(progress.cursors);
+      if (progress.version == 1) {
+        // Release 0.8.0 could call a file finished that it had never opened.
+        cursors.forEach(cursor -> cursor.finishedFiles.clear());
+      }
       Files.deleteIfExists(batchFile(batches + 1));
     }
     try (var files = Files.list(waitingFolder)) {
@@ -98,7 +120,50 @@ final class StateFolder implements Closeable {
         }
       }
     }
+    if (progress != null
+        && progress.madeAt != null
+        && !progress.madeAt.equals(creationOf(progressFile).toString())) {
+      allowForTheOriginal(Instant.parse(progress.madeAt));
+    }
     commit(List.of());
+  }
+
+  /**
+   * This folder is a copy, and its original may have gone on to bill any line that is there now.
+   */
+  private void allowForTheOriginal(Instant copiedAfter) throws IOException {
+    notices.accept(
+        "The state folder is a copy, so lines that are older than keys will be rejected");
+    readThroughMs = Math.max(readThroughMs, System.currentTimeMillis());
+    for (Path batch : untried) {
+      replaceBatch(batch, readBatch(batch).stream().map(it -> it.sentAt(copiedAfter)).toList());
+    }
+  }
+
+  private static FileTime creationOf(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+  }
+
+  /** 0 until a cluster has been reached. */
+  long epoch() {
+    return requireNonNullElse(epoch, 0L);
+  }
+
+  /** A new epoch is a restored or moved cluster, which may lack lines that were billed. */
+  void noteEpoch(long seen) {
+    if (epoch == null || seen > epoch) {
+      if (epoch != null) {
+        notices.accept("The cluster has been restored or moved, so the logs are read again");
+        cursors.forEach(LogCursor::rewind);
+        readAgainThroughMs = readThroughMs;
+      }
+      epoch = seen;
+      commit(List.of());
+    }
+  }
+
+  long readAgainThroughMs() {
+    return readAgainThroughMs;
   }
 
   private static <T> T read(Path file, Class<T> type) throws IOException {
@@ -141,11 +206,20 @@ final class StateFolder implements Closeable {
         replaceBatch(batch, lines);
         untried.add(batch);
       }
-      var progress = new Progress(VERSION, batches, readThroughMs, cursors);
-      DurableFiles.replace(progressFile, JSON.writeValueAsString(progress) + "\n");
+      DurableFiles.replace(progressFile, this::writeProgress);
     } catch (IOException e) {
       throw cannotWrite(e);
     }
+  }
+
+  private void writeProgress(Path draft) throws IOException {
+    FileTime madeAt = creationOf(draft);
+    var progress =
+        new Progress(
+            VERSION, batches, readThroughMs, cursors, epoch, readAgainThroughMs, madeAt.toString());
+    Files.writeString(draft, JSON.writeValueAsString(progress) + "\n");
+    // A file system that keeps no time of creation gives this one for it.
+    Files.setLastModifiedTime(draft, madeAt);
   }
 
   List<WaitingLine> readBatch(Path batch) throws IOException {

@@ -1,5 +1,7 @@
 package io.tallyhall.cli.accesslog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -7,8 +9,15 @@ import java.time.temporal.ChronoUnit;
 /**
  * A line that the cluster has not decided yet. A record that may have been billed says since when,
  * so that a cluster that has forgotten its key refuses it. Any other can wait for ever.
+ *
+ * @param isReadAgain whether a restore has had it read a second time
  */
-record WaitingLine(String file, long offset, String line, ObjectNode request) {
+record WaitingLine(
+    @JsonProperty(required = true) String file,
+    @JsonProperty(required = true) long offset,
+    @JsonProperty(required = true) String line,
+    @JsonProperty(required = true) ObjectNode request,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isReadAgain) {
   private static final String FIRST_SENT_AT = "first_sent_at";
 
   /** Keeps an earlier date. A key can be refunded only once, so a refund needs none. */
@@ -21,7 +30,15 @@ record WaitingLine(String file, long offset, String line, ObjectNode request) {
   WaitingLine sentAt(Instant now) {
     ObjectNode dated = request.deepCopy();
     date(dated, now);
-    return new WaitingLine(file, offset, line, dated);
+    return new WaitingLine(file, offset, line, dated, isReadAgain);
+  }
+
+  ObjectNode undatedRequest() {
+    return request.deepCopy().without(FIRST_SENT_AT);
+  }
+
+  String workspace() {
+    return request.path("workspace").asText();
   }
 
   Rejection rejected(String why) {

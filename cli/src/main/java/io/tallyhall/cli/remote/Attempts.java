@@ -48,6 +48,7 @@ final class Attempts {
   private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
   private long awaitedUntil;
   private int failures;
+  private long attemptsLeft = Long.MAX_VALUE;
   private @Nullable String ticket;
   private @Nullable String ticketInDoubt;
   private @Nullable String doubt;
@@ -59,6 +60,12 @@ final class Attempts {
     this.call = call;
     deadline = endpoints.timeout().toNanos();
     endpoints.bestFirst().forEach(url -> due.put(url, 0L));
+  }
+
+  /** Makes only as many attempts as there are addresses. */
+  Attempts inOneRound() {
+    attemptsLeft = due.size();
+    return this;
   }
 
   /** Returns the answer if it is a success. */
@@ -89,6 +96,7 @@ final class Attempts {
   private boolean mayResend() {
     return refusal == null
         && !due.isEmpty()
+        && attemptsLeft > 0
         && !(call.kind() == Call.Kind.UNREPEATABLE && inDoubt())
         && (endpoints.isWorthWaitingFor() || failures < ROUNDS_WITHOUT_ANY_NODE * due.size());
   }
@@ -104,6 +112,7 @@ final class Attempts {
     Attempt attempt =
         new Attempt(url, sent, endpoints.attempt(url, sent == null ? call : call.withTicket(sent)));
     ticket = null;
+    attemptsLeft--;
     open.add(attempt);
     var _ = attempt.outcome().thenRun(() -> ended.add(attempt));
     long silence = endpoints.silence().toNanos();

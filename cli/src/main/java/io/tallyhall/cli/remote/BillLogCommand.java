@@ -1,8 +1,6 @@
 package io.tallyhall.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tallyhall.cli.accesslog.Biller;
 import io.tallyhall.cli.accesslog.LogFollower;
 import io.tallyhall.cli.accesslog.LogListing;
 import java.io.IOException;
@@ -10,9 +8,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -47,8 +43,9 @@ public final class BillLogCommand extends RemoteCommand {
             new LogListing(log, rotated),
             folder,
             LogFollower.MOST_WAITING_BYTES,
-            requests -> send(new Api(api.endpoints()), requests),
+            new LinesToCluster(api.endpoints()),
             err()::println)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(follower::stopSending));
       if (!once) {
         follower.follow();
       }
@@ -60,28 +57,6 @@ public final class BillLogCommand extends RemoteCommand {
     } catch (InterruptedException e) {
       throw Api.interrupted(e);
     }
-  }
-
-  /** It takes an {@link Api} of its own, whose doubt is then about this batch alone. */
-  private static Biller.Reply send(Api api, List<ObjectNode> requests) throws IOException {
-    ObjectNode body = Api.body();
-    body.putArray("requests").addAll(requests);
-    JsonNode failure;
-    try {
-      List<JsonNode> answers = api.decide("batch", body).path("answers").valueStream().toList();
-      if (answers.size() != requests.size()) {
-        throw new IllegalArgumentException("the answer is no batch's; is --url a Tallyhall node?");
-      }
-      return new Biller.Reply(answers, api.hasResentInDoubt());
-    } catch (Api.Refusal refusal) {
-      if (Stream.of("busy", "moving", "unknown").noneMatch(refusal::is)) {
-        throw refusal;
-      }
-      failure = refusal.answer;
-    } catch (IOException neverSent) {
-      failure = Api.body().put("status", "busy").put("message", neverSent.getMessage());
-    }
-    return new Biller.Reply(Collections.nCopies(requests.size(), failure), false);
   }
 
   @Override

@@ -27,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -35,6 +36,7 @@ import org.apache.hc.client5.http.ConnectTimeoutException;
 import org.apache.hc.client5.http.classic.HttpClient;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,8 @@ final class Endpoints {
 
   /** The type of a body that is a {@link BinaryNode}. */
   static final String BINARY = "application/octet-stream";
+
+  static final String EPOCH_HEADER = "Tallyhall-Epoch";
 
   /** A healthy node answers within 2 s, if only with "unknown". */
   private static final Duration LONGEST_SILENCE = Duration.ofMillis(2_500);
@@ -73,6 +77,7 @@ final class Endpoints {
   private final Duration timeout;
   private final Map<String, Health> health = new ConcurrentHashMap<>();
   private final AtomicInteger turn = new AtomicInteger();
+  private final AtomicLong highestEpoch = new AtomicLong();
   private volatile boolean worthWaitingFor;
   private boolean probed;
 
@@ -105,6 +110,11 @@ final class Endpoints {
   /** Otherwise a failure more likely means a wrong address than a node in trouble. */
   boolean isWorthWaitingFor() {
     return worthWaitingFor;
+  }
+
+  /** Of any answer so far. A restore or a move gives the cluster a higher one. */
+  long highestEpoch() {
+    return highestEpoch.get();
   }
 
   /** Equally good addresses take turns at being first. */
@@ -192,6 +202,10 @@ final class Endpoints {
   /** A proxy's own error says nothing of what the node did, even if it is JSON. */
   private AttemptResult read(String url, Call call, ClassicHttpResponse response)
       throws IOException {
+    Header epoch = response.getFirstHeader(EPOCH_HEADER);
+    if (epoch != null) {
+      highestEpoch.accumulateAndGet(Long.parseLong(epoch.getValue()), Math::max);
+    }
     HttpEntity entity = response.getEntity();
     byte[] body = entity == null ? new byte[0] : entity.getContent().readAllBytes();
     if (BINARY.equals(call.headers().get("Accept"))

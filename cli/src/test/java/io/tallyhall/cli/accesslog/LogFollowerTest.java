@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,12 +43,13 @@ class LogFollowerTest {
   private final List<ObjectNode> sent = new ArrayList<>();
   private final Set<String> billed = new HashSet<>();
   private final List<String> notices = new ArrayList<>();
-  private Function<ObjectNode, String> statusOf = _ -> "committed";
+  private volatile Function<ObjectNode, String> statusOf = _ -> "committed";
   private Path folder;
   private Path log;
   private LogFollower follower;
   private long mostWaitingBytes = LogFollower.MOST_WAITING_BYTES;
   private int written;
+  private @Nullable String outage;
 
   @BeforeEach
   void start(@TempDir Path temporary) throws IOException {
@@ -63,8 +65,20 @@ class LogFollowerTest {
 
   private LogFollower open() throws IOException {
     var listing = new LogListing(log, List.of(folder.resolve("old-*")));
+    var cluster =
+        new Biller.Cluster() {
+          @Override
+          public Biller.Reply send(List<ObjectNode> requests) {
+            return answer(requests);
+          }
+
+          @Override
+          public Biller.Contact reach(long epoch) {
+            return new Biller.Contact(epoch, outage);
+          }
+        };
     return new LogFollower(
-        listing, folder.resolve("state"), mostWaitingBytes, this::answer, notices::add);
+        listing, folder.resolve("state"), mostWaitingBytes, cluster, notices::add);
   }
 
   /** Closing writes nothing, so it is as good as a kill. */
@@ -158,10 +172,10 @@ class LogFollowerTest {
   @Test
   void aBatchThatTheCursorsHadNotPassedIsReadAgain() throws Exception {
     Path progress = folder.resolve("state/progress.json");
-    byte[] before = Files.readAllBytes(progress);
+    Path before = Files.createLink(folder.resolve("before"), progress);
     append(log, lines(3));
     follower.read(false);
-    Files.write(progress, before);
+    Files.move(before, progress, REPLACE_EXISTING);
     restart();
     catchUp();
 
@@ -181,7 +195,6 @@ class LogFollowerTest {
     append(log, lines(3));
     Files.move(log, beside(".old"));
     append(log, lines(3));
-    append(beside(".errors"), "not a log\n");
     restart();
     catchUp();
     catchUp();
@@ -267,7 +280,7 @@ class LogFollowerTest {
     append(log, lines(before));
     String line = lines(1);
     append(log, line.substring(0, 20));
-    catchUp();
+    assertThat(catchUp().isComplete()).isFalse();
     assertThat(billed).hasSize(before);
     append(log, line.substring(20));
     poll();
@@ -309,8 +322,104 @@ class LogFollowerTest {
     catchUp();
     catchUp();
 
-    assertThat(billed).hasSize(2);
+    assertThat(billed).isEmpty();
     assertThat(rejected()).hasSize(3);
+  }
+
+  @Test
+  void aLaterPartOfAGzippedFileIsNotPassedOverIfItsHeaderIsDamaged() throws Exception {
+    append(beside(".1"), lines(2));
+    Path packed = gzip(beside(".1"));
+    byte[] part = Files.readAllBytes(packed);
+    part[0]++;
+    Files.write(packed, part, APPEND);
+
+    assertThat(catchUp()).isEqualTo(new LogFollower.Totals(0, 1, true));
+  }
+
+  @Test
+  void theLogItselfMayBeGzippedAndGrow() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      try (var out = new GZIPOutputStream(Files.newOutputStream(log, APPEND))) {
+        out.write(lines(2).getBytes(UTF_8));
+      }
+      poll();
+      assertThat(billed).hasSize(written);
+    }
+    Files.move(log, beside(".1"));
+    catchUp();
+
+    assertEachLineWasSentOnce();
+  }
+
+  @Test
+  void aNamesakeIsReadIfAnyLineIsALogsAndOtherwiseNamedOnce() throws Exception {
+    append(beside(".old"), "\nbad\n" + lines(2));
+    append(beside(".zst"), "x");
+    for (int i = 0; i < 2; i++) {
+      append(beside(".errors"), "not a log\n");
+      catchUp();
+      restart();
+    }
+
+    assertThat(billed).hasSize(2);
+    assertThat(rejected())
+        .map(each -> each.path("file").asText().substring(log.toString().length()))
+        .containsExactlyInAnyOrder(".old", ".zst", ".errors");
+  }
+
+  @Test
+  void aFolderOfTheLastReleaseGoesOnAndReadsWhatThatSkipped() throws Exception {
+    append(beside(".2"), lines(2));
+    catchUp();
+    append(beside(".1"), lines(2));
+    Path file = folder.resolve("state/progress.json");
+    ObjectNode progress = (ObjectNode) JSON.readTree(file.toFile());
+    progress.put("version", 1).retain("version", "batches", "readThroughMs", "cursors");
+    for (LogListing.Found found : new LogListing(log, List.of()).list()) {
+      progress.withArray("/cursors/0/finishedFiles").add(found.stamp());
+    }
+    Files.writeString(file, progress.toString());
+    restart();
+    catchUp();
+
+    assertEachLineWasSentOnce();
+  }
+
+  @Test
+  void aCopyOfALineSaysHowOldItIsThoughOneScanReadsBoth() throws Exception {
+    append(log, line("a", LATER, "w") + line("b", LATER, "w") + line("a", LATER, "w"));
+    catchUp();
+
+    assertThat(sent)
+        .map(call -> call.path("first_sent_at").asText().startsWith("2096"))
+        .containsExactly(false, false, true);
+  }
+
+  @Test
+  void noBatchWaitsForAWorkspaceThatHasJustBeenRefused() throws Exception {
+    statusOf = call -> call.path("workspace").asText().equals("lost") ? "busy" : "committed";
+    append(log, line("first", LATER, "lost"));
+    poll();
+    append(log, line("second", LATER, "lost") + lines(1));
+    poll();
+    follower.stopSending();
+
+    assertThat(billed).hasSize(1);
+    assertThat(sent).noneMatch(call -> call.path("key").asText().startsWith("second"));
+  }
+
+  @Test
+  void noLineGrowsOldWhileNoNodeServes() throws Exception {
+    outage = "cannot reach it";
+    append(log, lines(1));
+    poll();
+
+    assertThat(sent).isEmpty();
+    assertThat(notices).singleElement().asString().contains(outage);
+    assertThat(folder.resolve("state/waiting/000000000001.json"))
+        .content()
+        .doesNotContain("first_sent_at");
   }
 
   @ParameterizedTest

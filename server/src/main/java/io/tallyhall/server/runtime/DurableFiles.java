@@ -30,9 +30,19 @@ public final class DurableFiles {
   /** At every moment the file has all of its old text, or all of the new. */
   public static void replace(Path file, String text, FileAttribute<?>... attributes)
       throws IOException {
+    replace(file, draft -> Files.writeString(draft, text), attributes);
+  }
+
+  /** Fills an empty file. */
+  public interface Content {
+    void writeTo(Path draft) throws IOException;
+  }
+
+  public static void replace(Path file, Content content, FileAttribute<?>... attributes)
+      throws IOException {
     Path draft = draftOf(file);
     Files.deleteIfExists(draft);
-    Files.writeString(Files.createFile(draft, attributes), text);
+    content.writeTo(Files.createFile(draft, attributes));
     sync(draft);
     Files.move(draft, file, ATOMIC_MOVE);
     sync(requireNonNull(file.toAbsolutePath().getParent()));
