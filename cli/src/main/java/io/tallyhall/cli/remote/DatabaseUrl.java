@@ -1,6 +1,7 @@
 package io.tallyhall.cli.remote;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -32,19 +33,24 @@ record DatabaseUrl(String jdbc, @Nullable String user) {
     int at = authority.lastIndexOf('@');
     String user =
         at < 0 ? null : URLDecoder.decode(authority.substring(0, at).replace("+", "%2B"), UTF_8);
-    String query = url.getRawQuery() == null ? "" : "?" + url.getRawQuery();
-    if (authority.substring(0, at + 1).contains(":") || query.matches("(?i).*[?&]password=.*")) {
+    String query = requireNonNullElse(url.getRawQuery(), "");
+    if (authority.substring(0, at + 1).contains(":") || query.matches("(?i).*password=.*")) {
       throw new IllegalArgumentException(
           "--into takes no password, which other users could see; put it in PGPASSWORD or ~/.pgpass");
     }
-    return new DatabaseUrl(
-        "jdbc:postgresql://" + authority.substring(at + 1) + url.getRawPath() + query, user);
+    String place =
+        authority.substring(at + 1) + url.getRawPath() + DatabaseOptions.forDriver(query);
+    // The driver would read a plus as a space.
+    return new DatabaseUrl("jdbc:postgresql://" + place.replace("+", "%2B"), user);
   }
 
   Connection connect() throws SQLException {
     Properties settings = new Properties();
     settings.setProperty("ApplicationName", "tallyhall feed");
     settings.setProperty("socketTimeout", SILENCE_SECONDS);
+    settings.setProperty("targetServerType", "primary");
+    // A pooler may give each transaction another connection, which lacks a named statement.
+    settings.setProperty("prepareThreshold", "0");
     if (user != null) {
       settings.setProperty("user", user);
     }

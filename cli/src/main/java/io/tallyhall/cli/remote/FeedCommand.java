@@ -3,6 +3,7 @@ package io.tallyhall.cli.remote;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhall.api.FeedRestore;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.server.net.Address;
@@ -86,7 +87,7 @@ public final class FeedCommand extends RemoteCommand {
       try (FeedDatabase tables = new FeedDatabase(url, selection)) {
         return follow(api, tables);
       } catch (FeedDatabase.Interrupted e) {
-        if ((once && !e.isDeadlock) || !isRunning) {
+        if (once ? !e.isDeadlock : !(isRunning || e.isDeadlock || e.isTimeout)) {
           throw e;
         }
         pauseAfter(e);
@@ -99,7 +100,7 @@ public final class FeedCommand extends RemoteCommand {
     long dueNanos = System.nanoTime();
     Instant beganHere = Instant.now();
     Instant began = null;
-    for (JsonNode page = readPatiently(api, sink.cursor()); ; ) {
+    for (JsonNode page = readPatiently(api, sink, sink.cursor()); ; ) {
       isRunning = true;
       String cursor = page.path("next_cursor").asText();
       String through = page.path("complete_through").asText();
@@ -125,15 +126,16 @@ public final class FeedCommand extends RemoteCommand {
       if (!hasMore) {
         Api.pause(POLL_MS);
       }
-      page = readPatiently(api, cursor);
+      page = readPatiently(api, sink, cursor);
     }
   }
 
   /** A follower outlasts an outage of the cluster. */
-  private JsonNode readPatiently(Api api, @Nullable String cursor) throws IOException {
+  private JsonNode readPatiently(Api api, FeedSink sink, @Nullable String cursor)
+      throws IOException {
     while (true) {
       try {
-        return read(api, cursor);
+        return readPastARestore(api, sink, cursor);
       } catch (IOException e) {
         if (once
             || !isRunning
@@ -142,6 +144,23 @@ public final class FeedCommand extends RemoteCommand {
         }
         pauseAfter(e);
       }
+    }
+  }
+
+  /** The new reading begins at once, while the restored cluster still has what it says it has. */
+  private JsonNode readPastARestore(Api api, FeedSink sink, @Nullable String cursor)
+      throws IOException {
+    try {
+      return read(api, cursor);
+    } catch (Api.Refusal refusal) {
+      FeedRestore restore = FeedRestore.from(refusal.answer.path("message").asText());
+      if (restore == null || !(sink instanceof FeedDatabase tables)) {
+        throw refusal;
+      }
+      JsonNode first = read(api, null);
+      err().println("The cluster has been restored, so the feed is read again");
+      tables.startOverAfter(restore);
+      return first;
     }
   }
 

@@ -12,27 +12,52 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One connection of {@code tallyhall feed --into}, with all the SQL that it sends. */
+/** One connection of {@code tallyhall feed --into}, with the SQL that stores a page. */
 final class FeedConnection {
-  /** As PostgreSQL says of a transaction that must be tried again. */
-  private static final String CONFLICT = "40001";
+  static final String COLUMNS =
+      "id, type, workspace, key, decided_at, subject, member, labels, amounts";
 
-  private static final String INSERT =
+  static final String ROWS_OF_A_PAGE =
       """
-      insert into tallyhall.line_items
       select id, type, workspace, key, decided_at, subject, member, coalesce(labels, '{}'), amounts
       from json_to_recordset(?::json) as given (
         id text, type text, workspace text, key text, decided_at timestamptz,
         subject text, member text, labels jsonb, amounts jsonb)
-      on conflict (decided_at, id) do nothing
+      """;
+
+  /** As PostgreSQL says of a transaction that must be tried again. */
+  private static final String CONFLICT = "40001";
+
+  private static final String INSERT =
+      "insert into tallyhall.line_items %s on conflict (decided_at, id) do nothing"
+          .formatted(ROWS_OF_A_PAGE);
+
+  /**
+   * Whatever the database's default is, a statement must see what ended while a lock was awaited.
+   * The server ends the transaction of a follower whose machine is gone, since its locks would
+   * block the next. It also gives up a statement before the follower does, since it would not
+   * notice a hang-up while it waits for a lock. Each lasts for one transaction, as a pooler needs.
+   */
+  private static final String BEGIN =
+      """
+      set transaction isolation level read committed;
+      set local idle_in_transaction_session_timeout = '15s';
+      set local tcp_keepalives_idle = 10;
+      set local tcp_keepalives_interval = 5;
+      set local tcp_keepalives_count = 3;
+      select set_config('statement_timeout', coalesce(least(nullif(%d, 0), nullif(
+        extract(epoch from current_setting('statement_timeout')::interval) * 1000, 0)), 0)::int::text, true)
       """;
 
   private static final String READ_CURSOR =
       """
       insert into tallyhall.feed_cursors (workspace, part) values (?, ?)
-      on conflict (workspace, part) do update set part = excluded.part returning cursor
+      on conflict (workspace, part) do update set part = excluded.part returning coalesce(cursor, '')
       """;
 
   private static final String MOVE_CURSOR =
@@ -42,88 +67,133 @@ final class FeedConnection {
       """;
 
   private final Connection connection;
-  private final String workspace;
-  private final String part;
+  private final FeedSelection selection;
+  private final int silenceMs;
 
   FeedConnection(DatabaseUrl url, FeedSelection selection) throws SQLException {
-    workspace = requireNonNullElse(selection.workspace(), "");
-    part = selection.part() + "/" + selection.parts();
+    this.selection = selection;
     connection = url.connect();
     connection.setAutoCommit(false);
+    silenceMs = connection.getNetworkTimeout();
   }
 
-  /** Returns the stored cursor. Only the first run needs the right to create the tables. */
+  static String workspaceOf(FeedSelection selection) {
+    return requireNonNullElse(selection.workspace(), "");
+  }
+
+  static String partOf(FeedSelection selection) {
+    return selection.part() + "/" + selection.parts();
+  }
+
+  /** Begins a transaction, and returns the stored cursor. */
   @Nullable String setUp() throws SQLException, IOException {
-    try (Statement sql = connection.createStatement();
-        PreparedStatement read = connection.prepareStatement(READ_CURSOR);
-        InputStream schema = requireNonNull(getClass().getResourceAsStream("feed.sql"))) {
-      // Parts may start together.
-      begin("hashtext('tallyhall feed')");
-      if (!isTrue(sql, "select current_setting('server_encoding') = 'UTF8'")) {
-        throw new SQLException("the database must have the encoding UTF8, as names and keys do");
-      } else if (!isTrue(
-          sql,
-          "select exists (select from pg_tables where (schemaname, tablename) = ('tallyhall', 'feed_cursors'))")) {
-        sql.execute(new String(schema.readAllBytes(), UTF_8));
-      }
-      read.setString(1, workspace);
-      read.setString(2, part);
-      try (ResultSet row = read.executeQuery()) {
-        String cursor = row.next() ? row.getString(1) : null;
-        connection.commit();
-        return cursor;
+    begin("");
+    if (!ask("show server_encoding").equals(List.of("UTF8"))) {
+      throw new SQLException("the database must have the encoding UTF8, as names and keys do");
+    }
+    // Parts may start together. Only the first run needs the right to create the tables.
+    if (!hasTable("feed_cursors")) {
+      excludeOtherFollowers();
+      if (createUnlessThere("feed_cursors", "feed.sql")) {
+        FeedRereading.createTables(this);
       }
     }
+    String cursor = ask(READ_CURSOR, workspaceOf(selection), partOf(selection)).getFirst();
+    return cursor.isEmpty() ? null : cursor;
   }
 
-  private static boolean isTrue(Statement sql, String question) throws SQLException {
-    try (ResultSet answer = sql.executeQuery(question)) {
-      return answer.next() && answer.getBoolean(1);
+  boolean hasTable(String name) throws SQLException {
+    String question = "select 1 from pg_tables where schemaname = 'tallyhall' and tablename = ?";
+    return !ask(question, name).isEmpty();
+  }
+
+  /** Returns whether it ran the script. */
+  boolean createUnlessThere(String table, String script) throws SQLException, IOException {
+    if (hasTable(table)) {
+      return false;
     }
+    try (InputStream text = requireNonNull(getClass().getResourceAsStream(script))) {
+      execute(new String(text.readAllBytes(), UTF_8));
+    }
+    return true;
   }
 
-  /** Begins a transaction, for which {@link #commitAfter} can wait under that number. */
+  /** Until this transaction ends. */
+  void excludeOtherFollowers() throws SQLException {
+    execute("select pg_advisory_xact_lock(hashtext('tallyhall feed'))");
+  }
+
+  /** Begins a transaction, for which {@link #moveCursorAfter} can wait under that number. */
   void begin(long page) throws SQLException {
-    begin(Long.toString(page));
+    begin("; select pg_advisory_xact_lock(" + page + ")");
   }
 
-  /**
-   * Whatever the database's default is, a statement must see what ended while a lock was awaited.
-   */
-  private void begin(String lock) throws SQLException {
-    try (Statement sql = connection.createStatement()) {
-      sql.execute(
-          "set transaction isolation level read committed; select pg_advisory_xact_lock(%s)"
-              .formatted(lock));
-    }
+  private void begin(String more) throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, silenceMs);
+    execute(BEGIN.formatted(silenceMs / 4 * 3) + more);
+  }
+
+  /** For the rest of this transaction. */
+  void bePatientFor(Duration time) throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, (int) time.toMillis());
+    execute("set local statement_timeout = " + time.toMillis() / 4 * 3);
   }
 
   void insert(String jsonRows) throws SQLException {
-    try (PreparedStatement insert = connection.prepareStatement(INSERT)) {
-      insert.setString(1, jsonRows);
-      insert.executeUpdate();
-    }
+    run(INSERT, jsonRows);
   }
 
   /**
-   * Waits until that page's transaction has ended, and commits only if the cursor is then at {@code
+   * Waits until that page's transaction has ended, and fails unless the cursor is then at {@code
    * from}. The wait is in the database, which can so break a deadlock with another follower.
    */
-  void commitAfter(long page, @Nullable String from, String to, String completeThrough)
+  void moveCursorAfter(long page, @Nullable String from, String to, String completeThrough)
       throws SQLException {
-    try (Statement sql = connection.createStatement();
-        PreparedStatement move = connection.prepareStatement(MOVE_CURSOR)) {
-      sql.execute("select pg_advisory_xact_lock(" + page + ")");
-      move.setString(1, to);
-      move.setString(2, completeThrough);
-      move.setString(3, workspace);
-      move.setString(4, part);
-      move.setString(5, from);
+    execute("select pg_advisory_xact_lock(" + page + ")");
+    try (PreparedStatement move =
+        prepare(
+            MOVE_CURSOR, to, completeThrough, workspaceOf(selection), partOf(selection), from)) {
       if (move.executeUpdate() != 1) {
         throw new SQLException(
             "its cursor in the database has changed; is another tallyhall feed running?", CONFLICT);
       }
-      connection.commit();
+    }
+  }
+
+  void commit() throws SQLException {
+    connection.commit();
+  }
+
+  void run(String sql, String... values) throws SQLException {
+    try (PreparedStatement statement = prepare(sql, values)) {
+      statement.executeUpdate();
+    }
+  }
+
+  /** The first row, which is empty if there is none. */
+  List<String> ask(String sql, String... values) throws SQLException {
+    try (PreparedStatement statement = prepare(sql, values);
+        ResultSet rows = statement.executeQuery()) {
+      List<String> row = new ArrayList<>();
+      int columns = rows.next() ? rows.getMetaData().getColumnCount() : 0;
+      while (row.size() < columns) {
+        row.add(rows.getString(row.size() + 1));
+      }
+      return row;
+    }
+  }
+
+  private PreparedStatement prepare(String sql, @Nullable String... values) throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(sql);
+    for (int i = 0; i < values.length; i++) {
+      statement.setString(i + 1, values[i]);
+    }
+    return statement;
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
     }
   }
 

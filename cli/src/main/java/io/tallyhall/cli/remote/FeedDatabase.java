@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.tallyhall.api.FeedRestore;
 import io.tallyhall.api.FeedSelection;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -29,14 +30,21 @@ final class FeedDatabase implements FeedSink {
     /** Followers that overlap can meet in one, and the other then goes on. */
     final boolean isDeadlock;
 
+    /** The database is there and has let the follower in, but somebody else holds a lock. */
+    final boolean isTimeout;
+
     private Interrupted(String message, SQLException cause) {
       super(message, cause);
       isDeadlock = "40P01".equals(cause.getSQLState());
+      isTimeout = List.of("55P03", "57014").contains(cause.getSQLState());
     }
   }
 
-  /** A lost connection, a rollback, a lack of resources, a shutdown, or a standby. */
-  private static final String PASSING_STATES = "(08|40|53|57)...|25006";
+  /**
+   * A lost connection, a standby or an idle transaction, a rollback, a lack of resources, a lock or
+   * another state of a table, a shutdown or a timeout, and a failure of the server's system.
+   */
+  private static final String PASSING_STATES = "(08|25|40|53|55|57|58)...";
 
   /** See journal/feed-into-postgresql.md. */
   private static final int CONNECTIONS = 4;
@@ -47,16 +55,23 @@ final class FeedDatabase implements FeedSink {
   /** Pages are numbered from here, apart from those of other followers. */
   private final long firstPage = ThreadLocalRandom.current().nextLong(1L << 32, 1L << 62);
 
+  private final FeedSelection selection;
   private long nextPage = firstPage;
+  private long lonePage = firstPage;
+  private @Nullable FeedRereading rereading;
   private ArrayNode appended = Api.JSON.createArrayNode();
   private @Nullable String cursor;
 
   FeedDatabase(DatabaseUrl url, FeedSelection selection) throws IOException {
+    this.selection = selection;
     try {
       while (connections.size() < CONNECTIONS) {
         connections.add(new FeedConnection(url, selection));
       }
-      cursor = connections.getFirst().setUp();
+      FeedConnection first = connections.getFirst();
+      cursor = first.setUp();
+      rereading = FeedRereading.find(first, selection);
+      first.commit();
     } catch (SQLException e) {
       close();
       throw failure(e);
@@ -66,6 +81,12 @@ final class FeedDatabase implements FeedSink {
   @Override
   public @Nullable String cursor() {
     return cursor;
+  }
+
+  /** The next page is the restored cluster's first. */
+  void startOverAfter(FeedRestore restore) {
+    rereading = new FeedRereading(selection, restore);
+    lonePage = nextPage;
   }
 
   @Override
@@ -89,7 +110,7 @@ final class FeedDatabase implements FeedSink {
   public void commitSoon(String next, String completeThrough, Runnable committed)
       throws IOException {
     // The first page goes alone, so that a run gets further than the last even if two share a row.
-    awaitAllBut(nextPage == firstPage + 1 ? 0 : CONNECTIONS - 1);
+    awaitAllBut(nextPage <= lonePage + 1 ? 0 : CONNECTIONS - 1);
     long page = nextPage++;
     FeedConnection connection = connections.get((int) (page % CONNECTIONS));
     try {
@@ -99,12 +120,22 @@ final class FeedDatabase implements FeedSink {
     }
     ArrayNode rows = appended;
     String from = cursor;
+    FeedRereading again = rereading == null || rereading.hasEnded() ? null : rereading;
     var storing =
         new FutureTask<>(
             () -> {
               try {
-                connection.insert(Api.JSON.writeValueAsString(rows));
-                connection.commitAfter(page - 1, from, next, completeThrough);
+                String json = Api.JSON.writeValueAsString(rows);
+                if (again != null) {
+                  again.note(connection, json);
+                }
+                connection.insert(json);
+                connection.moveCursorAfter(page - 1, from, next, completeThrough);
+                if (again == null) {
+                  connection.commit();
+                } else {
+                  again.commit(connection, json);
+                }
               } catch (SQLException | IOException | RuntimeException | Error e) {
                 // The next page waits for this transaction's end.
                 connection.abort();

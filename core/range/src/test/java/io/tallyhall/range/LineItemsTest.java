@@ -251,6 +251,8 @@ class LineItemsTest {
     rig.skipTo(Rig.START_MS + 24 * HOUR_MS);
     assertThat(rig.ask(read).status()).isEqualTo(Status.OK);
     rig.skipTo(Rig.START_MS + 26 * HOUR_MS);
+    assertThat(rig.ask(read).status()).isEqualTo(Status.OK);
+    rig.forgottenThroughMs = Rig.START_MS + HOUR_MS;
     assertThat(rig.ask(read).status()).isEqualTo(Status.TOO_OLD);
   }
 
@@ -329,14 +331,30 @@ class LineItemsTest {
   }
 
   @Test
-  void aFirstPassThatOutlastsItsHourIsTooOld() {
+  void aFirstPassMayTakeAsLongAsItsRowsAreKept() {
     itemise(1_000, 1);
     chargeMany(20);
+    rig.forgottenThroughMs = Rig.START_MS - 30 * HOUR_MS;
+    rig.pass(1_000);
+    while (next(FeedSelection.ALL).rows().isEmpty()) {
+      rig.pass(10);
+    }
+    rig.skipTo(rig.millis() + 17 * HOUR_MS);
+
+    assertThat(follow()).hasSize(13);
+  }
+
+  @Test
+  void aFirstPassThatOutlastsItsRowsIsTooOld() {
+    itemise(1_000, 1);
+    chargeMany(20);
+    long chargedAtMs = rig.millis();
     rig.skipTo(Rig.START_MS + 23 * HOUR_MS + 1_000);
     assertThat(next(FeedSelection.ALL).rows()).hasSize(7);
     rig.skipTo(rig.millis() + HOUR_MS - 1_000);
     assertThat(next(FeedSelection.ALL).rows()).hasSize(7);
-    rig.skipTo(rig.millis() + 1_000);
+    rig.skipTo(rig.millis() + HOUR_MS + 1_000);
+    rig.forgottenThroughMs = chargedAtMs;
 
     assertThat(rig.ask(ReadFeed.of(FeedSelection.ALL, cursor, 7)).status())
         .isEqualTo(Status.TOO_OLD);

@@ -4,6 +4,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.FeedCursor;
 import io.tallyhall.api.FeedPage;
+import io.tallyhall.api.FeedRestore;
 import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadFeed;
@@ -68,7 +69,7 @@ public final class FeedRead {
     } else if (cursor == null) {
       cursor = new FeedCursor(origin(), nowMs(), 0, 0, attempt.position(), 0, false);
     } else if (cursor.origin() != origin()) {
-      return OTHER_ORIGIN;
+      return conflictWith(cursor);
     }
     if (cursor.isBetweenPasses()) {
       cursor = cursor.passingUntil(endOfSpanFrom(cursor.fromMs()));
@@ -78,6 +79,19 @@ public final class FeedRead {
     }
     scan(cursor);
     return null;
+  }
+
+  private Answer conflictWith(FeedCursor cursor) {
+    long restoredAtMs = ledger.restoreState().finishedAtMs();
+    if (restoredAtMs <= cursor.startedAtMs()) {
+      return OTHER_ORIGIN;
+    }
+    var restore =
+        new FeedRestore(
+            Long.toHexString(origin()),
+            Instant.ofEpochMilli(restoredAtMs),
+            Instant.ofEpochMilli(keptSinceMs()));
+    return new Answer.Conflict(restore.toMessage(), null);
   }
 
   private long origin() {
@@ -106,18 +120,17 @@ public final class FeedRead {
     return term.node().records().remembersSinceMs(nowMs());
   }
 
-  private void scan(FeedCursor cursor) {
+  /** Whether a record that the reader is owed may have expired. A span begins before its first. */
+  private boolean hasMissedRows(FeedCursor cursor) {
+    long readingMs = nowMs() - cursor.startedAtMs();
+    long keptAtItsStartMs = keptSinceMs() - readingMs;
     // What expires in a reader's first hour was beyond the retention when it began.
-    if (cursor.fromMs() <= keptSinceMs() - RecordStore.MARGIN_MS
-        && nowMs() - cursor.startedAtMs() >= RecordStore.MARGIN_MS) {
-      attempt.reply(
-          new Answer.Refused(
-              Status.TOO_OLD,
-              "this cursor is at %s, and rows are kept only since %s; read again without it"
-                  .formatted(
-                      Instant.ofEpochMilli(cursor.fromMs()), Instant.ofEpochMilli(keptSinceMs()))));
-      return;
-    }
+    return readingMs >= RecordStore.MARGIN_MS
+        && term.node().records().forgottenThroughMs(nowMs())
+            >= Math.max(Math.max(1, cursor.fromMs()), keptAtItsStartMs);
+  }
+
+  private void scan(FeedCursor cursor) {
     Position end = request.last();
     Bounds bounds =
         new Bounds(cursor.next(), ledger.bounds().contains(end) ? end : ledger.bounds().last());
@@ -139,6 +152,14 @@ public final class FeedRead {
     if (!term.pipeline().owns(page.last())) {
       // A split has taken the accounts that name these rows.
       term.node().redispatch(attempt);
+      return;
+    } else if (hasMissedRows(cursor)) {
+      attempt.reply(
+          new Answer.Refused(
+              Status.TOO_OLD,
+              "this cursor is at %s, and rows are kept only since %s; read again without it"
+                  .formatted(
+                      Instant.ofEpochMilli(cursor.fromMs()), Instant.ofEpochMilli(keptSinceMs()))));
       return;
     }
     FeedCursor next =

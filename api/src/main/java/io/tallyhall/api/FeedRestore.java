@@ -1,0 +1,33 @@
+package io.tallyhall.api;
+
+import java.time.Instant;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A restore that has come since a reader of the feed began. The reader learns of it from the
+ * message of a conflict, which every release passes on.
+ *
+ * @param finishedAt in the range that was asked; others may differ a little
+ * @param keptSince a new reader is given each row that was decided since then, and still counts
+ */
+public record FeedRestore(String id, Instant finishedAt, Instant keptSince) {
+  private static final String MESSAGE =
+      "this cursor is from before the restore %s of %s, which has the rows since %s; read again without it, and skip the ids that you have";
+  private static final Pattern PARSER =
+      Pattern.compile(MESSAGE.formatted("(\\w+)", "(\\S+)", "(\\S+)"));
+
+  public String toMessage() {
+    return MESSAGE.formatted(id, finishedAt, keptSince);
+  }
+
+  /** Null for any other message. */
+  public static @Nullable FeedRestore from(String message) {
+    Matcher parts = PARSER.matcher(message);
+    return parts.matches()
+        ? new FeedRestore(
+            parts.group(1), Instant.parse(parts.group(2)), Instant.parse(parts.group(3)))
+        : null;
+  }
+}
