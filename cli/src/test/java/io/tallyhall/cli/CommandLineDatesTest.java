@@ -57,6 +57,13 @@ class CommandLineDatesTest {
     assertThat(run("workspace set noon --suspended --from " + from).code()).isEqualTo(2);
   }
 
+  @Test
+  void aLimitThatGetsANewAnchorStaysOnItsMeter() throws IOException {
+    run("limits set acme cap 9 --period month --meter tokens").ok();
+    var moved = run("limits set acme cap 9 --period month --anchor 2026-01-15 --replace --json");
+    assertThat(moved.json().path("meter").asText()).isEqualTo("tokens");
+  }
+
   private static CommandResult run(String line) {
     return CommandResult.against(cluster.url(0), line);
   }

@@ -31,7 +31,8 @@ public final class WebhookCommand {
     @Override
     JsonNode ask(Api api) throws IOException {
       ObjectNode body = Api.body().put("url", receiver);
-      return api.send("PUT", PATH, newSecret ? body.put("new_secret", true) : body, true);
+      // Each attempt at a new secret draws one, so a late one would replace what was printed.
+      return api.send("PUT", PATH, newSecret ? body.put("new_secret", true) : body, !newSecret);
     }
 
     @Override

@@ -141,6 +141,14 @@ class ApiTest {
   }
 
   @Test
+  void butTheMakingOfAWebhooksNewSecretIsNot() throws IOException {
+    var set = new WebhookCommand.SetUrl();
+    set.newSecret = true;
+    Api api = api(AMPLE_SECONDS, node("drop ok"));
+    assertThatThrownBy(() -> set.ask(api)).hasMessageStartingWith("unknown");
+  }
+
+  @Test
   void anAddressThatIsNoNodeIsGivenUpUnlessATimeoutWasAskedFor() throws IOException {
     List<String> urls = List.of(node("proxy"));
     Api api = new Api(new Endpoints(null, urls, "", Duration.ofHours(1), false));
