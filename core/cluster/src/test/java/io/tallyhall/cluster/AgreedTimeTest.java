@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AgreedTimeTest {
   private static final long TWO_DAYS = 2 * 86_400_000L;
@@ -232,9 +231,6 @@ class AgreedTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a leader gives each copy up, and begins another",
-      withExceptions = AssertionError.class)
   void aRepairThatWaitsForWrongClocksDoesNotKeepBeginningCopies() {
     crowd(false, true);
     cluster.node("n5").kill();

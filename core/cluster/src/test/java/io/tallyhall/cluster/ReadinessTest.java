@@ -13,7 +13,6 @@ import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a restarted node is ready, the next may be taken away. */
 class ReadinessTest {
@@ -127,9 +126,6 @@ class ReadinessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "if no peer answers, a directory that is behind is believed",
-      withExceptions = AssertionError.class)
   void soDoesOneThatHearsNoPeerAtAll() {
     TestCluster cluster = new TestCluster();
     cluster.placement = NO_BALANCING;

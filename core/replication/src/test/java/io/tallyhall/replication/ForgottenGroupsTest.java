@@ -10,7 +10,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tombstones have a bound, and a group whose tombstones are gone stays dead. */
 class ForgottenGroupsTest {
@@ -107,7 +106,6 @@ class ForgottenGroupsTest {
   }
 
   @Test
-  @ExpectedToFail("its peers have forgotten the range, so nobody says that it has ended")
   void anOldDiskDropsARangeThatItsPeersHaveForgotten() throws IOException {
     assertAnOldDiskDropsAnEndedRangeAfter(4);
   }
