@@ -91,6 +91,7 @@ public final class Lanes {
    */
   public void shareMemory(long stateBytes) {
     List<SharedUse> state = SharedUse.among(count());
+    List<SharedUse> reserved = SharedUse.among(count());
     List<SharedUse> index = SharedUse.among(count());
     for (int number = 0; number < count(); number++) {
       int lane = number;
@@ -102,7 +103,10 @@ public final class Lanes {
             .timers()
             .every(
                 SHARE_MILLIS,
-                () -> lane(lane).shareMemory(stateBytes, state.get(lane), index.get(lane)));
+                () ->
+                    lane(lane)
+                        .shareMemory(
+                            stateBytes, state.get(lane), reserved.get(lane), index.get(lane)));
       }
     }
   }

@@ -48,7 +48,7 @@ final class NodeContext extends TurnScheduler {
     this.clusterFormat = clusterFormat;
     this.clusterId = clusterId;
     this.service = service;
-    alerts = new AlertLine(environment.alerts(), containment());
+    alerts = new AlertLine(environment.alerts(), containment(), this::nanos);
   }
 
   void start(StateBudget budget, int mostExpiringAtOnce) {

@@ -24,6 +24,7 @@ import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.inmemory.ManualWorkers;
 import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.replication.PartyRows;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.Spread;
 import io.tallyhall.replication.StateBudget;
@@ -42,6 +43,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Range leaders with a log, a record store and a messenger that a test moves by hand. */
@@ -486,23 +488,40 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     return ranges.stream().mapToLong(range -> range.machine.heapBytes()).sum();
   }
 
+  long reservedBytes() {
+    return ranges.stream().mapToLong(range -> range.machine.reservedBytes()).sum();
+  }
+
   @Override
   public long freeBytes(long group, double share) {
-    return (long) (share * budgetBytes) - usedBytes();
+    return unreservedBytes(group, share) + (unreservedBytes(group, 1) < 0 ? reservedBytes() : 0);
+  }
+
+  @Override
+  public long unreservedBytes(long group, double share) {
+    return (long) (share * budgetBytes) - usedBytes() - reservedBytes();
+  }
+
+  @Override
+  public long reservedBytes(long group, Position position, long inRange) {
+    return inRange + inOtherSlices(group, position, StateMachine::reservedBytes);
   }
 
   @Override
   public long workspaceBytes(long group, Position position, long inRange) {
-    return inRange
-        + ranges.stream()
-            .filter(range -> range.id != group && Bounds.ofWorkspace(position).covers(range.bounds))
-            .mapToLong(range -> range.machine.heapBytes())
-            .sum();
+    return inRange + inOtherSlices(group, position, StateMachine::heapBytes);
+  }
+
+  private long inOtherSlices(long group, Position position, ToLongFunction<StateMachine> bytes) {
+    return ranges.stream()
+        .filter(range -> range.id != group && Bounds.ofWorkspace(position).covers(range.bounds))
+        .mapToLong(range -> bytes.applyAsLong(range.machine))
+        .sum();
   }
 
   @Override
   public long spareBytes() {
-    return budgetBytes - 3 * usedBytes();
+    return budgetBytes - 3 * (usedBytes() + reservedBytes());
   }
 
   @Override
@@ -512,7 +531,9 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
             .filter(range -> Bounds.ofWorkspace(position).overlaps(range.bounds))
             .toList();
     long copies = own.stream().mapToLong(range -> range.machine.copyBytes(position)).sum();
-    return new Spread(own.size(), own.size(), copies, freeBytes(group, 1));
+    PartyRows rows =
+        own.stream().map(it -> it.machine.rowsOf(position)).reduce(PartyRows.NONE, PartyRows::plus);
+    return new Spread(own.size(), own.size(), copies, freeBytes(group, 1), rows);
   }
 
   @Override

@@ -7,7 +7,8 @@ package io.tallyhall.replication;
  * @param copiesHereBytes what the copies in the {@code rangesHere} take
  * @param freeBytes on the fullest node of the ranges that are here
  */
-public record Spread(int ranges, int rangesHere, long copiesHereBytes, long freeBytes) {
+public record Spread(
+    int ranges, int rangesHere, long copiesHereBytes, long freeBytes, PartyRows rowsHere) {
   /** Consensus, routes and a leader's queues, which a replica has beside its state. */
   public static final long REPLICA_BYTES = 16 << 10;
 

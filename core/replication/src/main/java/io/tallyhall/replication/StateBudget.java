@@ -8,9 +8,16 @@ import io.tallyhall.api.Position;
 public interface StateBudget {
   /**
    * How much the group's state may grow before one of its nodes has used that share of its budget.
-   * Negative if one already has.
+   * Negative if one already has. What a node has reserved counts as used, unless it has reserved
+   * more than it has, as after an upgrade.
    */
   long freeBytes(long group, double share);
+
+  /** The same, with all that is reserved counted, for what will itself reserve more. */
+  long unreservedBytes(long group, double share);
+
+  /** What this node has reserved for the position's workspace; see {@link #workspaceBytes}. */
+  long reservedBytes(long group, Position position, long inRange);
 
   /**
    * What the position's workspace takes, over all of its ranges, on the one of the group's nodes

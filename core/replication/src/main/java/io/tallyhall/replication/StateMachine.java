@@ -111,6 +111,16 @@ public interface StateMachine {
     return 0;
   }
 
+  /** The heap beyond {@link #heapBytes} that calls which are never refused may yet take. */
+  default long reservedBytes() {
+    return 0;
+  }
+
+  /** The rows that the position's workspace has here. */
+  default PartyRows rowsOf(Position position) {
+    return PartyRows.NONE;
+  }
+
   /** What each child would be given of the position's workspace, however a split cuts it. */
   default long copyBytes(Position position) {
     return 0;

@@ -59,9 +59,9 @@ class LargeStateTest {
   void aLeaderHasTheRoomOfItsFullestFollower() {
     StateMemory memory = a.host().memory();
     memory.setBudget(1_000 * KEY);
-    memory.hear(2, new StateMemory.Use(70 * KEY, 100 * KEY), Map.of());
-    memory.hear(3, new StateMemory.Use(70 * KEY, 200 * KEY), Map.of());
-    memory.hear(d.id, new StateMemory.Use(KEY, KEY), Map.of());
+    memory.hear(2, new StateMemory.Use(70 * KEY, 100 * KEY, 0), Map.of());
+    memory.hear(3, new StateMemory.Use(70 * KEY, 200 * KEY, 0), Map.of());
+    memory.hear(d.id, new StateMemory.Use(KEY, KEY, 0), Map.of());
     assertThat(memory.freeBytes(RANGE, 1)).isEqualTo(30 * KEY);
     assertThat(memory.freeBytes(RANGE, 0.5)).isEqualTo(-20 * KEY);
 
@@ -77,7 +77,7 @@ class LargeStateTest {
     StateMemory memory = a.host().memory();
     assertThat(memory.workspaceBytes(slice, workspace, 0)).isEqualTo(Spread.REPLICA_BYTES);
 
-    StateMemory.Use use = new StateMemory.Use(0, 1 << 30);
+    StateMemory.Use use = new StateMemory.Use(0, 1 << 30, 0);
     memory.hear(2, use, Map.of(workspace.workspace(), 9L << 20));
     memory.hear(d.id, use, Map.of(workspace.workspace(), 20L << 20));
     assertThat(memory.workspaceBytes(slice, workspace, 0)).isEqualTo(9L << 20);
@@ -102,9 +102,9 @@ class LargeStateTest {
 
   @Test
   void aRangeIsNotSplitWhileAFollowerHasNoRoomForTheChild() {
-    a.host().memory().hear(3, new StateMemory.Use(KEY, KEY), Map.of());
+    a.host().memory().hear(3, new StateMemory.Use(KEY, KEY, 0), Map.of());
     assertThat(a.host().split(RANGE, List.of(Tally.position(5)))).isFalse();
-    a.host().memory().hear(3, new StateMemory.Use(KEY, KEY + Spread.REPLICA_BYTES), Map.of());
+    a.host().memory().hear(3, new StateMemory.Use(KEY, KEY + Spread.REPLICA_BYTES, 0), Map.of());
     assertThat(a.host().split(RANGE, List.of(Tally.position(5)))).isTrue();
   }
 }

@@ -327,7 +327,16 @@ final class WorkspaceReplay {
 
   private void make(Transition change, Occasion occasion) {
     reachedMs = Math.max(reachedMs, occasion.atMs());
-    String refusal = change.refusal();
+    String refusal =
+        change.puts().stream()
+            .filter(
+                put ->
+                    input.calendar().periodWithin(put.spec(), Period.ALL_TIME, occasion.timeMs)
+                            == null
+                        && !change.hasUsedTheZoneOf(put))
+            .map(Transition::unknownZoneOf)
+            .findFirst()
+            .orElseGet(change::refusal);
     if (refusal != null && change.before().settings().dueAtMs() <= occasion.timeMs) {
       trial.define(change.before().settings().withScheduledRefused(refusal), reachedMs);
       return;

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 public record Alerts(List<AlertWatch> watches, List<Alert> unsent) {
   public static final Alerts NONE = new Alerts(List.of(), List.of());
 
-  private static final int WATCH_BYTES = 128;
+  static final int WATCH_BYTES = 128;
 
   /** With its texts, and what the leader notes of it. */
-  private static final int ALERT_BYTES = 640;
+  public static final int ALERT_BYTES = 640;
 
   public Alerts {
     watches = List.copyOf(watches);

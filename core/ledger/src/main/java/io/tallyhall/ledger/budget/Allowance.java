@@ -15,9 +15,13 @@ public final class Allowance {
   /** A change is logged behind the commands that prepare it, so some steps always get in. */
   private static final long MOST_FOR_A_STEP = VISITS / 4;
 
+  /** Many workspaces may each have work for alerts, which would add up without this. */
+  private static final long VISITS_OF_ALL = 10 * VISITS;
+
   /** By the accounts' slots. */
   private Map<Position, Long> visits = Map.of();
 
+  private long visitsOfAll;
   private boolean isInForce;
   private boolean isSpentByAny;
   private long leastForAStep;
@@ -31,6 +35,7 @@ public final class Allowance {
   public void renew(boolean inForce) {
     isInForce = inForce;
     isSpentByAny = false;
+    visitsOfAll = 0;
     visits = Map.of();
   }
 
@@ -46,11 +51,17 @@ public final class Allowance {
     return isSpentByAny && visits.getOrDefault(account.slot(), 0L) >= VISITS;
   }
 
+  public boolean isSpentByItOrAll(Account account) {
+    return isSpentBy(account) || visitsOfAll >= VISITS_OF_ALL;
+  }
+
   public void charge(Account account, long more) {
     if (isInForce) {
       visits = visits.isEmpty() ? new HashMap<>() : visits;
       long counted = Math.max(leastForAStep, Math.min(more, MOST_FOR_A_STEP));
       isSpentByAny |= visits.merge(account.slot(), counted, Long::sum) >= VISITS;
+      visitsOfAll += counted;
+      isSpentByAny |= visitsOfAll >= VISITS_OF_ALL;
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.budget;
 
+import io.tallyhall.api.LimitExtras;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
@@ -7,6 +8,7 @@ import io.tallyhall.api.PlanLimit;
 import io.tallyhall.ledger.limits.Join;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Transition;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.List;
 
@@ -16,9 +18,16 @@ import java.util.List;
  *
  * @param limits deleted ones too
  * @param changes remembered PUTs and DELETEs
+ * @param reservedBytes for the new limits of the changes that wait
  */
 public record Footprint(
-    long bytes, long accounts, long limits, long periods, long grants, long changes) {
+    long bytes,
+    long accounts,
+    long limits,
+    long periods,
+    long grants,
+    long changes,
+    long reservedBytes) {
   public static final Footprint NONE = new Footprint(0, 0, 0, 0, 0, 0);
 
   /** With the longest key. */
@@ -49,8 +58,45 @@ public record Footprint(
 
   private static final long MINUTE_MS = 60_000;
 
-  /** What a new limit takes in one range; {@code shared} if the workspace has others. */
-  public static long limitBytes(PlanLimit limit, boolean shared) {
+  /** A wallet with its rollover, in the current period and the last. */
+  private static final int ROLLOVER_BYTES = 2_200;
+
+  Footprint(long bytes, long accounts, long limits, long periods, long grants, long changes) {
+    this(bytes, accounts, limits, periods, grants, changes, 0);
+  }
+
+  /** What new limits take in one range; {@code shared} if the workspace has others. */
+  public static long limitBytes(List<PlanLimit> limits, boolean shared) {
+    return limits.stream().mapToLong(limit -> limitBytes(limit, shared)).sum();
+  }
+
+  /** What only home has for them. */
+  public static long homeBytes(List<PlanLimit> limits) {
+    long bytes = 0;
+    for (PlanLimit limit : limits) {
+      LimitExtras extras = limit.spec().extras();
+      bytes += extras.rollover() > 0 ? ROLLOVER_BYTES : 0;
+      bytes += extras.hasAlerts() && limit.spec().isPooled() ? 2 * Alerts.WATCH_BYTES : 0;
+    }
+    return bytes;
+  }
+
+  /** Those that the waiting change would add. */
+  public static List<PlanLimit> waitingLimits(LimitSet limitSet) {
+    return limitSet.settings().scheduled() == null
+        ? List.of()
+        : Transition.ofWaiting(limitSet, limitSet.settings()).comingLimits();
+  }
+
+  static Footprint ofWaiting(LimitSet limitSet, boolean shared, boolean isHome) {
+    List<PlanLimit> limits = waitingLimits(limitSet);
+    return limits.isEmpty()
+        ? NONE
+        : new Footprint(
+            0, 0, 0, 0, 0, 0, limitBytes(limits, shared) + (isHome ? homeBytes(limits) : 0));
+  }
+
+  private static long limitBytes(PlanLimit limit, boolean shared) {
     return LIMIT_BYTES
         + textBytes(limit.name(), limit.spec())
         + historyBytes(limit.spec().period(), shared);
@@ -139,6 +185,7 @@ public record Footprint(
         limits + times * other.limits,
         periods + times * other.periods,
         grants + times * other.grants,
-        changes + times * other.changes);
+        changes + times * other.changes,
+        reservedBytes + times * other.reservedBytes);
   }
 }

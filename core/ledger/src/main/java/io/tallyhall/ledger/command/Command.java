@@ -273,6 +273,7 @@ public sealed interface Command {
       permits WorkspaceCommand,
           BookCommand,
           PurgeCommand,
+          RefuseWaitingChange,
           AlertCommand,
           CreditCommand,
           WalletCommand,

@@ -56,6 +56,8 @@ public final class CommandCodec {
       case RENEW_DEFAULT_COPY -> new PlanCommand.RenewCopy();
       case KEEP_DEFAULT_COPY -> new PlanCommand.KeepCopy(at, DefaultCopy.read(in));
       case PLAN_APPLIED -> new PlanCommand.Applied(in.string(), in.varint(), in.varint());
+      case REFUSE_WAITING_CHANGE ->
+          new RefuseWaitingChange(at, in.string(), in.varint(), in.string());
       case PURGE_ROWS -> new PurgeCommand(at, in.string());
       case BOOK_GRANTS -> new BookCommand(at, in.string(), Units.read(in));
       case SETTLE_CREDIT -> CreditCommand.read(at, in);

@@ -49,7 +49,7 @@ public sealed interface Outcome
      * A limit has come or gone in this millisecond, so the key's time would not tell its limits.
      */
     LIMITS_HAVE_SWITCHED,
-    /** The workspace has called its wallets as often as one entry allows. */
+    /** The workspace has had as much of its wallets and alerts as one entry allows. */
     ALLOWANCE_IS_SPENT,
     /** A hold that has expired may need the same room, and must end first. */
     BEHIND_AN_EXPIRED_HOLD,

@@ -5,7 +5,9 @@ import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,9 +116,57 @@ public record Transition(
     return before.refusalToGrow((int) added - deletes.size(), newLimits().size());
   }
 
+  /** If so, some node has known that zone. */
+  public boolean hasUsedTheZoneOf(PlanLimit put) {
+    return before.limits().stream()
+        .anyMatch(it -> it.spec().timeZone().equals(put.spec().timeZone()));
+  }
+
+  public static String unknownZoneOf(PlanLimit put) {
+    return "plan: its limit %s has the time_zone %s, which the nodes do not know"
+        .formatted(put.name(), put.spec().timeZone());
+  }
+
   /** The puts that resume no earlier limit. */
   public List<PlanLimit> newLimits() {
     return puts.stream().filter(put -> before.find(put.name(), put.spec()) == null).toList();
+  }
+
+  /** Those, and the deleted ones that it resumes. */
+  public List<PlanLimit> comingLimits() {
+    return puts.stream()
+        .filter(put -> !(before.find(put.name(), put.spec()) instanceof Limit it && it.live()))
+        .toList();
+  }
+
+  /** What the PUT of one limit does. */
+  public static Transition ofPut(LimitSet before, PlanLimit put) {
+    return new Transition(ChangeRule.FORMAT_7, before, before.settings(), List.of(put), List.of());
+  }
+
+  /** What the change that waits in these settings would do now; nothing if none waits. */
+  public static Transition ofWaiting(LimitSet before, WorkspaceSettings settings) {
+    WorkspaceSettings.Scheduled waiting = settings.scheduled();
+    return waiting == null || waiting.change().refusal() != null
+        ? none(ChangeRule.FORMAT_7, before)
+        : edit(
+            ChangeRule.FORMAT_7,
+            before,
+            settings.scheduling(null),
+            waiting.change().edit(),
+            waiting.plan());
+  }
+
+  /** The live limits once it is made. */
+  public List<PlanLimit> limitsAfter() {
+    Set<String> gone = new HashSet<>(deletes);
+    puts.forEach(put -> gone.add(put.name()));
+    List<PlanLimit> after = new ArrayList<>(puts);
+    before.live().stream()
+        .filter(it -> !gone.contains(it.name()))
+        .map(Limit::terms)
+        .forEach(after::add);
+    return after;
   }
 
   /** See {@link ChangeRule#predecessorOf}. */

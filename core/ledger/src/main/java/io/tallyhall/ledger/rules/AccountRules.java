@@ -19,9 +19,11 @@ import io.tallyhall.ledger.command.CreditCommand;
 import io.tallyhall.ledger.command.Outcome;
 import io.tallyhall.ledger.command.PlanCommand;
 import io.tallyhall.ledger.command.PurgeCommand;
+import io.tallyhall.ledger.command.RefuseWaitingChange;
 import io.tallyhall.ledger.command.WalletCommand;
 import io.tallyhall.ledger.command.WorkspaceCommand;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.WorkspaceSettings;
 import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.Debts;
 import io.tallyhall.ledger.state.LedgerState;
@@ -62,13 +64,12 @@ final class AccountRules {
         accounts.noteInstants(account);
       } else {
         accounts.measure(account);
+        ledger.subjects().follow(account);
       }
       if (isAChange(command)) {
         ledger.changeAllowance().charge(account, account.wallets().weight());
       }
-      if (!catchesUp(command)) {
-        AlertRules.review(ledger, account);
-      }
+      reviewAfter(command, account);
     }
     if (account != null && account.limitSet().forgottenLimits() > forgotten) {
       ledger.histories().dropAllOf(account);
@@ -76,11 +77,15 @@ final class AccountRules {
     return outcome;
   }
 
-  /** After an outage, dozens of these come ahead of one command that looks at all the alerts. */
-  private boolean catchesUp(Command.OnAccount command) {
-    return ledger.usesFormat8()
-        && command instanceof Command.Open open
-        && open.period().endMs() <= ledger.timeMs();
+  private void reviewAfter(Command.OnAccount command, Account account) {
+    if (command instanceof Command.Open open) {
+      // After an outage, dozens of these come ahead of one command that looks at all the alerts.
+      if (!ledger.usesFormat8() || ledger.timeMs() < open.period().endMs()) {
+        new AlertWork(ledger, account).reviewAfter(open);
+      }
+    } else if (!(command instanceof AlertCommand.Forget && ledger.usesFormat9())) {
+      AlertRules.review(ledger, account);
+    }
   }
 
   private static boolean isAChange(Command.OnAccount command) {
@@ -124,6 +129,9 @@ final class AccountRules {
                 : ledger.timeMs();
         return inOrder(
             account, atMs, () -> rules().workspaceChanges(ledger, account, change).apply());
+      }
+      case RefuseWaitingChange refusal -> {
+        return inOrder(account, account.changeDueAtMs(), () -> refuse(account, refusal));
       }
       case PlanCommand.Asked(PlanChange asked) -> {
         return requireNonNull(
@@ -216,6 +224,15 @@ final class AccountRules {
             });
       }
     }
+    return Outcome.Plain.DONE;
+  }
+
+  private Outcome refuse(Account account, RefuseWaitingChange refusal) {
+    WorkspaceSettings settings = account.limitSet().settings();
+    if (settings.version() != refusal.version() || settings.dueAtMs() > ledger.timeMs()) {
+      return Outcome.Plain.SHORT;
+    }
+    accounts.edit(account).define(settings.withScheduledRefused(refusal.reason()));
     return Outcome.Plain.DONE;
   }
 

@@ -101,6 +101,11 @@ public class AlertRules {
     }
   }
 
+  /** Its leader will look at it at once. */
+  static void watchUnreviewed(Account home, Budget budget) {
+    replace(home, List.of(watchOf(home, budget).lookingAt(0)));
+  }
+
   /** For two budgets of one period, whose usage home knows. No alert comes twice in it. */
   static void carryOver(Account home, Budget from, Budget to) {
     AlertWatch old = home.alerts().watchOf(from.limit(), home.peek(from));
@@ -136,23 +141,34 @@ public class AlertRules {
     home.setAlerts(home.alerts().plus(new Alerts(watches, List.of())));
   }
 
-  /** For a decision that has changed those counters. Most cause no alert, and end here. */
-  static void noteCount(LedgerState ledger, Account account, int limit, Allotment share) {
-    AlertWatch watch = account.alerts().watchOf(limit, share);
-    if (watch != null
-        && (watch.cap() != withTakenOver(watch, share.pool().cap())
-            || (!account.isShared()
-                && (share.period().endMs() <= ledger.timeMs()
-                    || (watch.history().toldBalance() == 0
-                        && new LowBalance(account, account.limitSet().limit(limit), share)
-                            .mayBeLow(share.work()))
-                    || reached(
-                            account.limitSet().limit(limit),
-                            watch,
-                            AlertGauge.percent(ledger, account, watch, share.work()))
-                        > watch.toldPercent())))) {
-      review(ledger, account);
+  /**
+   * For a decision that has changed those counters, or else is about to add that work and to end
+   * that many holds. Most cause no alert, and end here.
+   */
+  static boolean needsAReview(
+      LedgerState ledger, Account account, int id, Allotment share, long added, int ending) {
+    AlertWatch watch = account.alerts().watchOf(id, share);
+    if (watch == null) {
+      return false;
+    } else if (watch.cap() != withTakenOver(watch, share.pool().cap())) {
+      return true;
+    } else if (account.isShared()) {
+      return false;
     }
+    Limit limit = account.limitSet().limit(id);
+    long work = share.work() + added;
+    if (share.period().endMs() <= ledger.timeMs()) {
+      if (!ledger.usesFormat9() || share.counters().openHolds() <= ending) {
+        return true;
+      }
+    } else if (watch.history().toldBalance() == 0) {
+      var balance = new LowBalance(account, limit, share);
+      if (ledger.usesFormat9() ? limit.live() && balance.isLow(work) : balance.mayBeLow(work)) {
+        return true;
+      }
+    }
+    return reached(limit, watch, AlertGauge.percent(ledger, account, watch, work))
+        > watch.toldPercent();
   }
 
   /** At the holder that has denied a key, which must be ready to be changed. */
@@ -169,7 +185,7 @@ public class AlertRules {
       share.note(new Denials(account.roomVersion(), ledger.usesFormat8() ? 1 : 0));
     }
     if (needsALook) {
-      review(ledger, account);
+      new AlertWork(ledger, account).review();
     }
   }
 
@@ -325,8 +341,7 @@ public class AlertRules {
     }
     var balance = new LowBalance(home, limit, pool);
     long work = row.used() + row.overage();
-    boolean isLow =
-        balance.mayBeLow(work) && balance.after(work) < limit.spec().extras().lowBalance();
+    boolean isLow = balance.isLow(work);
     if (!isLow && watch.history().toldBalance() == 0) {
       return watch;
     }

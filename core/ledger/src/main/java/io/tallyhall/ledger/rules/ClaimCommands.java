@@ -112,6 +112,9 @@ record ClaimCommands(
       pending = pending.limitedBy(ofParty, account.limitSet());
     }
     if (!account.isHome()) {
+      // The copy of its verdict cannot wait, so its alerts are paid for now.
+      new AlertWork(ledger, account)
+          .charge(budgetsOf(account, pending).alertBytesAhead(pending.claim()));
       if (ledger.usesFormat8() && !claims.skipLostNumbers(account, ledger.lossMark())) {
         return Outcome.Wait.CLAIMS_MAY_BE_LOST;
       }
@@ -121,8 +124,9 @@ record ClaimCommands(
     Account home = accounts.edit(account);
     Verdict verdict = judge(home, pending.claim(), mayClaim.grounds());
     copy(home, pending, verdict);
-    if (!home.isShared() && home.limitSet().hasWallets()) {
-      AlertRules.review(ledger, home);
+    boolean isPutOff = ledger.usesFormat9() && verdict.kind() == Verdict.Kind.AGAIN;
+    if (!home.isShared() && home.limitSet().hasWallets() && !isPutOff) {
+      new AlertWork(ledger, home).review();
     }
     return new Outcome.Judged(pending, verdict);
   }
@@ -215,7 +219,9 @@ record ClaimCommands(
   }
 
   private boolean isReadyFor(Account home, Claim claim, DenialGrounds grounds) {
-    if (claim.kind().isOnHold()) {
+    if (!home.isShared() && home.hasAlerts() && new AlertWork(ledger, home).isSpent()) {
+      return false;
+    } else if (claim.kind().isOnHold()) {
       return effects.prepare(home, claim, grounds.at(timeMs));
     } else if (claim.refund() != null) {
       return Refunds.prepare(ledger, home, claim, claim.refund());
@@ -308,7 +314,7 @@ record ClaimCommands(
       effects.countPaid(account, claim, verdict);
       if (claim.refund() != null) {
         Refunds.count(ledger, account, pending, claim.refund());
-        AlertRules.review(ledger, account);
+        new AlertWork(ledger, account).review();
       }
     }
     KeyState state = pending.stateAfter(verdict, account.limitSet());

@@ -71,6 +71,7 @@ public final class Effects {
       countBesideWallets(account, new Ask(use, limits, timeMs, held, asked, endsByMs), granted);
       return;
     }
+    boolean needsAReview = false;
     for (int i = 0; i < limits.length; i++) {
       int limit = limits[i];
       long wasHeld = limitSet.amountOn(limit, held);
@@ -85,12 +86,14 @@ public final class Effects {
           limitSet.amountOn(limit, asked),
           granted.overage(i));
       countInWindow(account, limit, use, limitSet.amountOn(limit, asked), timeMs, endsByMs);
-      noteForAlerts(account, limit, allotment);
+      needsAReview |= noteForAlerts(account, limit, allotment);
     }
+    reviewIf(needsAReview, account);
   }
 
   private void countBesideWallets(Account home, Ask ask, Verdict granted) {
     boolean calledAWallet = false;
+    boolean needsAReview = false;
     for (int i = 0; i < ask.lineCount(); i++) {
       int limit = ask.limit(i);
       long held = ask.held(home, i);
@@ -106,12 +109,14 @@ public final class Effects {
                   () ->
                       countLine(home, limit, pool, ask.use(), ask.timeMs(), held, asked, overage));
       countInWindow(home, limit, ask.use(), asked, ask.timeMs(), ask.endsByMs());
-      noteForAlerts(home, limit, pool);
+      needsAReview |= noteForAlerts(home, limit, pool);
     }
     if (calledAWallet) {
       new WalletCalls(ledger, home).finish();
       // It may have changed another period's limit, or turned one final.
       AlertRules.review(ledger, home);
+    } else {
+      reviewIf(needsAReview, home);
     }
   }
 
@@ -147,7 +152,7 @@ public final class Effects {
 
   /** For a granted claim. Home's pools have paid for it, and have got back what it frees. */
   void countPaid(Account account, Claim claim, Verdict verdict) {
-
+    boolean needsAReview = false;
     for (int i = 0; i < claim.lines().size(); i++) {
       Claim.Line line = claim.lines().get(i);
       account.open(line.limit(), line.period(), claim.timeMs(), ledger.timeMs());
@@ -168,8 +173,9 @@ public final class Effects {
       if (claim.use() == Use.END_HOLD) {
         noteFreedCredit(account);
       }
-      noteForAlerts(account, line.limit(), allotment);
+      needsAReview |= noteForAlerts(account, line.limit(), allotment);
     }
+    reviewIf(needsAReview, account);
   }
 
   /** Brings the key to that state. A record's retention begins at {@code endedAtMs}. */
@@ -214,9 +220,17 @@ public final class Effects {
     }
   }
 
-  private void noteForAlerts(Account account, int limit, Allotment share) {
-    if (account.hasAlerts()) {
-      AlertRules.noteCount(ledger, account, limit, share);
+  /** Whether a review must follow the call's last line. Earlier formats made one for each line. */
+  private boolean noteForAlerts(Account account, int limit, Allotment share) {
+    boolean isNeeded =
+        account.hasAlerts() && AlertRules.needsAReview(ledger, account, limit, share, 0, 0);
+    reviewIf(isNeeded && !ledger.usesFormat9(), account);
+    return isNeeded && ledger.usesFormat9();
+  }
+
+  private void reviewIf(boolean isNeeded, Account account) {
+    if (isNeeded) {
+      new AlertWork(ledger, account).review();
     }
   }
 

@@ -3,6 +3,7 @@ package io.tallyhall.ledger.rules;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Party;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Use;
@@ -113,6 +114,8 @@ final class HoldRules {
     ExpiryOrder order = expiryOrder(account);
     if (order.mustWait(hold, work)) {
       return Outcome.Wait.END_IS_NOT_NEXT;
+    } else if (alertsMustWait(account, hold, work)) {
+      return Outcome.Wait.ALLOWANCE_IS_SPENT;
     } else if (ClaimCommands.freesGathered(account, hold, work)
         || order.needsAClaim(hold)
         || ((account.hasCredit() || account.limitSet().hasWallets())
@@ -157,9 +160,10 @@ final class HoldRules {
     Account account = withPeriodsOf(hold);
     if (expiryOrder(account).mustWait(hold, null)) {
       return Outcome.Wait.END_IS_NOT_NEXT;
-    } else if (ledger.callAllowance().isSpentBy(account)
-        && new WalletCalls(ledger, account)
-            .awaitsTheNextEntry(expiryOrder(account).askToEnd(hold, null))) {
+    } else if (alertsMustWait(account, hold, null)
+        || (ledger.callAllowance().isSpentBy(account)
+            && new WalletCalls(ledger, account)
+                .awaitsTheNextEntry(expiryOrder(account).askToEnd(hold, null)))) {
       return Outcome.Wait.ALLOWANCE_IS_SPENT;
     } else if (ClaimCommands.freesGathered(account, hold, null)
         || expiryOrder(account).needsAClaim(hold)) {
@@ -181,6 +185,8 @@ final class HoldRules {
     Ask ask = hold.askToGrow(size);
     if (expiryOrder(account).waitsForAHold(hold.position(), ask, ledger.timeMs())) {
       return Outcome.Wait.BEHIND_AN_EXPIRED_HOLD;
+    } else if (new AlertWork(ledger, account).awaitsTheNextEntry(ask, Party.NONE)) {
+      return Outcome.Wait.ALLOWANCE_IS_SPENT;
     } else if (!prepare(account, ask, proof)) {
       return Outcome.Plain.SHORT;
     }
@@ -208,6 +214,12 @@ final class HoldRules {
                 limit ->
                     Arrays.stream(hold.limits())
                         .anyMatch(own -> rules.standsFor(limitSet.limit(own), limit)));
+  }
+
+  private boolean alertsMustWait(Account account, HoldTerms hold, @Nullable Cost work) {
+    var alerts = new AlertWork(ledger, account);
+    return alerts.isSpent()
+        && alerts.awaitsTheNextEntry(hold.askToEnd(work), Details.partyOf(hold.details()));
   }
 
   private boolean prepare(Account account, Ask ask, Proof proof) {

@@ -61,7 +61,10 @@ final class KeyRules {
   /** A shortcut to {@link #admit}, for a workspace whose last charge needed only free budget. */
   private Outcome charge(CommandRow charge, long timeMs) {
     Cost cost = charge.cost();
-    if (charge.rank != 0 || cost.size() > 1 || ledger.holds().hasOverdue(charge.position, timeMs)) {
+    if (charge.rank != 0
+        || cost.size() > 1
+        || ledger.callAllowance().isSpentByAny()
+        || ledger.holds().hasOverdue(charge.position, timeMs)) {
       return admit(charge, timeMs);
     } else if (accounts.chargeRows().tryCharge(charge.position, cost, timeMs)) {
       effects.becomeCharged(charge.position, charge.details, cost);
@@ -86,7 +89,7 @@ final class KeyRules {
     if (account.changeDueAtMs() <= timeMs) {
       return Outcome.Wait.CHANGE_IS_DUE;
     }
-    Outcome.Wait wait = reasonToWait(account, call.position, ask);
+    Outcome.Wait wait = reasonToWait(account, call.position, call.details, ask);
     if (wait != null) {
       return wait;
     }
@@ -139,14 +142,16 @@ final class KeyRules {
    * Null if a new key may have this entry's time. A refund tells a key's span and limits by that
    * time, so no key may share it with a change that came before.
    */
-  private Outcome.@Nullable Wait reasonToWait(Account account, Position key, Ask ask) {
+  private Outcome.@Nullable Wait reasonToWait(
+      Account account, Position key, @Nullable Details details, Ask ask) {
     long timeMs = ask.timeMs();
     if (account.limitSet().liesInAClosedSpan(ask.limits(), timeMs)
         || isOvertaken(account, ask.limits(), timeMs)) {
       return Outcome.Wait.SPAN_HAS_CLOSED;
     } else if (Rulebook.of(ledger).followsASwitch(account, timeMs)) {
       return Outcome.Wait.LIMITS_HAVE_SWITCHED;
-    } else if (new WalletCalls(ledger, account).awaitsTheNextEntry(ask)) {
+    } else if (new WalletCalls(ledger, account).awaitsTheNextEntry(ask)
+        || new AlertWork(ledger, account).awaitsTheNextEntry(ask, Details.partyOf(details))) {
       return Outcome.Wait.ALLOWANCE_IS_SPENT;
     } else if (new ExpiryOrder(ledger, account, timeMs).waitsForAHold(key, ask, timeMs)) {
       return Outcome.Wait.BEHIND_AN_EXPIRED_HOLD;
@@ -170,6 +175,9 @@ final class KeyRules {
   }
 
   private Outcome deny(CommandRow call, Account account, int limit, long timeMs) {
+    if (account.limitSet().limit(limit).hasAlerts() && new AlertWork(ledger, account).isSpent()) {
+      return Outcome.Wait.ALLOWANCE_IS_SPENT;
+    }
     AlertRules.noteDenial(ledger, account, limit, timeMs);
     long resetsAtMs = account.peek(limit, timeMs).period().endMs();
     var denied = new KeyRecord.Denied(timeMs, call.isReserve(), call.cost(), limit, resetsAtMs);
@@ -210,7 +218,7 @@ final class KeyRules {
     } else if (!account.hasPeriods(ask.limits(), timeMs)) {
       return Outcome.Plain.NO_PERIOD;
     }
-    Outcome.Wait wait = reasonToWait(account, work.position(), ask);
+    Outcome.Wait wait = reasonToWait(account, work.position(), work.details(), ask);
     if (wait != null) {
       return wait;
     }

@@ -21,6 +21,10 @@ record LowBalance(Account home, Limit limit, Allotment pool) {
         && limit.spec().extras().lowBalance() > 0;
   }
 
+  boolean isLow(long work) {
+    return mayBeLow(work) && after(work) < limit.spec().extras().lowBalance();
+  }
+
   /** What is unspent. Holds do not count, also those of earlier periods. */
   long after(long work) {
     return Math.max(

@@ -2,6 +2,7 @@ package io.tallyhall.ledger.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Alert;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.Position;
@@ -16,6 +17,7 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.state.LedgerState;
+import io.tallyhall.ledger.state.PartyAlerts;
 import io.tallyhall.ledger.state.PartyClaims;
 import io.tallyhall.ledger.state.WaitingCommits;
 import io.tallyhall.ledger.subjects.Destination;
@@ -211,9 +213,44 @@ public final class PartyBudgets {
         account.hasPeriod(limit.id(), lastMs)
             ? account.peek(limit.id(), lastMs).period()
             : new Period(met.startMs(), counted.period().endMs());
-    new PartyThresholds(account.name(), party, account.limitSet(), limit, period)
-        .crossedBy(work, row(limit.spec().per()), ledger.timeMs())
-        .forEach(ledger.partyAlerts()::add);
+    List<Alert> alerts =
+        new PartyThresholds(account.name(), party, account.limitSet(), limit, period)
+            .crossedBy(work, row(limit.spec().per()), ledger.timeMs());
+    alerts.forEach(ledger.partyAlerts()::add);
+    new AlertWork(ledger, account).charge(alerts.size() * alertBytes(limit));
+  }
+
+  /**
+   * About the heap that the alerts will take which that request's work raises, if it is granted.
+   */
+  long alertBytesAhead(Needs needs) {
+    long bytes = 0;
+    for (int line = 0; !needs.use().holds() && line < needs.lineCount(); line++) {
+      bytes += alertBytesAhead(needs.limit(line), needs.timeMs(), needs.asked(account, line));
+    }
+    return bytes;
+  }
+
+  /** The same, on one limit. */
+  public long alertBytesAhead(int id, long timeMs, long work) {
+    Limit met = account.limitSet().limit(id);
+    if (!PartyClaims.applies(met.spec(), party)) {
+      return 0;
+    } else if (!account.hasPeriod(id, timeMs)) {
+      return met.spec().extras().alertAt().size() * alertBytes(met);
+    }
+    Destination counted =
+        Destination.of(account.limitSet(), met, account.peek(id, timeMs).period());
+    Limit limit = counted.limit();
+    return limit.spec().alertsParties()
+        ? alertBytes(limit)
+            * PartyThresholds.countAhead(
+                work, row(limit.spec().per()), limit, counted.period().endMs())
+        : 0;
+  }
+
+  private long alertBytes(Limit limit) {
+    return PartyAlerts.heapBytesFor(account.name(), party, limit);
   }
 
   private Period periodOf(Needs needs, int line) {

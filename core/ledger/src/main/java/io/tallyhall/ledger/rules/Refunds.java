@@ -67,6 +67,9 @@ public final class Refunds {
   /** {@code SHORT} makes a claim of it. */
   static Outcome tryAlone(LedgerState ledger, Command.Refund refund) {
     Account account = ledger.accounts().get(refund.position(), refund.rank());
+    if (account.hasAlerts() && new AlertWork(ledger, account).isSpent()) {
+      return Outcome.Wait.ALLOWANCE_IS_SPENT;
+    }
     List<Integer> needed =
         Rulebook.of(ledger).limitsReachedBy(refund, account.limitSet(), ledger.timeMs());
     return hasPeriods(account, needed, ledger.timeMs())

@@ -201,7 +201,12 @@ public final class LedgerState {
         + tableBytes();
   }
 
-  /** The part of that which grows with keys and subjects. */
+  /** What rows and waiting changes have been admitted to take beyond that. */
+  public long reservedBytes() {
+    return accounts.footprint().reservedBytes() + subjects.reservedBytes();
+  }
+
+  /** The part of {@link #heapBytes} which grows with keys and subjects. */
   public long tableBytes() {
     return holds.heapBytes() + subjects.heapBytes() + pinnedBindings.heapBytes();
   }
@@ -241,7 +246,7 @@ public final class LedgerState {
     changeAllowance.renew(inForce);
   }
 
-  /** For the calls on keys that a wallet counts one by one. */
+  /** For the calls on keys that a wallet counts one by one, or that raise alerts. */
   public Allowance callAllowance() {
     return callAllowance;
   }

@@ -13,6 +13,7 @@ import io.tallyhall.ledger.command.Details;
 import io.tallyhall.ledger.command.HoldTerms;
 import io.tallyhall.ledger.command.RestoreItem;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.subjects.RowSizes;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.table.SegmentedTable;
 import java.util.ArrayList;
@@ -25,10 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The rows of a range's subjects and members. Each is kept encoded, so millions take no objects.
  */
 public final class Subjects extends TablePart<Subjects> {
-  /** Encoded, for one limit's current and last period. */
-  private static final int BYTES_PER_LIMIT = 20;
-
   private static final int PURGED_AT_ONCE = 1_000;
+
+  private final RowReserves reserves = new RowReserves();
 
   /** Spares {@link #isFull} its look-up in nearly every range. */
   private boolean mayHaveLongRows;
@@ -42,10 +42,41 @@ public final class Subjects extends TablePart<Subjects> {
     this.mayHaveLongRows = mayHaveLongRows;
   }
 
-  /** About what a new row of that party will add to {@link #heapBytes}. */
-  public static int heapBytesFor(Party party, Per level, int limits) {
-    return SegmentedTable.heapBytesFor(
-        Position.BYTES + party.nameBytes(level).length + limits * BYTES_PER_LIMIT);
+  /** What that party's row takes of the heap or has reserved, under the account's limits. */
+  public int heapBytesFor(Account account, Party party, Per level) {
+    RowSizes sizes = reserves.sizesOf(account.slot(), account.limitSet());
+    return (int)
+        SegmentedTable.heapBytesOfRows(
+            RowReserves.HEAD_BYTES + party.nameBytes(level).length + sizes.of(level));
+  }
+
+  /** What that party's row takes now; 0 if it has none. */
+  public int heapBytesOf(Account account, Party party, Per level) {
+    ByteReader value = table.get(SubjectRow.positionOf(account, party, level));
+    return value == null ? 0 : SegmentedTable.heapBytesFor(value.remaining());
+  }
+
+  @Override
+  public long heapBytes() {
+    return super.heapBytes() + reserves.heapBytes();
+  }
+
+  /** By how much the rows may still grow. */
+  public long reservedBytes() {
+    return reserves.reservedBytes();
+  }
+
+  public long reservedBytesOf(Position workspace) {
+    return reserves.reservedBytesOf(workspace);
+  }
+
+  public long countOf(Position workspace, Per level) {
+    return reserves.countOf(workspace, level);
+  }
+
+  /** Must follow whatever may have changed the account's limits. */
+  public void follow(Account account) {
+    reserves.follow(account.slot(), account.limitSet());
   }
 
   /** The middle row, if more heap than that lies beside its subject, which no split can divide. */
@@ -53,10 +84,6 @@ public final class Subjects extends TablePart<Subjects> {
     return table
         .midpoint()
         .filter(row -> heapBytes() - table.heapBytesWithin(Bounds.ofSubject(row)) > aboveBytes);
-  }
-
-  public boolean has(Account account, Party party, Per level) {
-    return table.get(SubjectRow.positionOf(account, party, level)) != null;
   }
 
   /** See {@link SubjectRow#isFull}. */
@@ -100,23 +127,25 @@ public final class Subjects extends TablePart<Subjects> {
     row.dropStale(limitSet, ledger.timeMs());
     ledger.edition().shorten(row, limitSet);
     if (row.isEmpty()) {
-      table.remove(row.position());
-    } else if (!put(row, row.dueMs(limitSet, ledger.timeMs()))) {
+      drop(row);
+    } else if (!put(row, row.dueMs(limitSet, ledger.timeMs()), limitSet)) {
       // Only with thousands of limits from before cluster format 8, which bounds their number.
       row.squeeze(limitSet);
-      put(row, row.dueMs(limitSet, ledger.timeMs()));
+      put(row, row.dueMs(limitSet, ledger.timeMs()), limitSet);
     }
   }
 
   /** False if the row is too long. */
-  private boolean put(SubjectRow row, long dueMs) {
+  private boolean put(SubjectRow row, long dueMs, @Nullable LimitSet limitSet) {
     scratch.clear();
     row.write(scratch);
     if (scratch.size() > SegmentedTable.MAX_VALUE_BYTES) {
       return false;
     }
     mayHaveLongRows |= scratch.size() > SubjectRow.FULL_COUNTERS;
-    table.put(row.position(), scratch, dueMs);
+    int before = table.put(row.position(), scratch, dueMs);
+    int after = SegmentedTable.heapBytesFor(scratch.size());
+    reserves.count(row.position(), row.level(), row.nameLength(), before, after, limitSet);
     return true;
   }
 
@@ -143,7 +172,7 @@ public final class Subjects extends TablePart<Subjects> {
   public void join(ImageItem item, ImageReader image) {
     SubjectRow row = SubjectRow.read(image.get());
     LimitSet limitSet = limitsOf(row, image.into());
-    put(row, limitSet == null ? 0 : row.dueMs(limitSet, image.into().timeMs()));
+    put(row, limitSet == null ? 0 : row.dueMs(limitSet, image.into().timeMs()), limitSet);
   }
 
   /** Null if a restore has brought the row, and no account that it fits. */
@@ -170,19 +199,35 @@ public final class Subjects extends TablePart<Subjects> {
   }
 
   public void drop(SubjectRow row) {
-    table.remove(row.position());
+    int before = table.remove(row.position());
+    reserves.count(row.position(), row.level(), row.nameLength(), before, 0, null);
   }
 
   @Override
   public void restore(RestoreItem item, LedgerState ledger) {
     if (item instanceof RestoreItem.OfSubject(String workspace, SubjectRow row, long dueMs)) {
       Account account = ledger.accounts().find(row.position(), workspace);
-      put(row.ranked(account == null ? 0 : account.rank()), dueMs);
+      put(
+          row.ranked(account == null ? 0 : account.rank()),
+          dueMs,
+          account == null ? null : account.limitSet());
     }
   }
 
   @Override
   public Subjects cut(LedgerState ledger, Bounds upper, long generation) {
-    return new Subjects(table.cutAt(upper.first()), mayHaveLongRows);
+    var moved = new Subjects(table.cutAt(upper.first()), mayHaveLongRows);
+    moved.table.scanAll(
+        value -> {
+          int bytes = SegmentedTable.heapBytesFor(value.remaining());
+          Position row = Position.read(value);
+          reserves.move(
+              moved.reserves,
+              row,
+              SubjectRow.levelAt(row),
+              SubjectRow.readNameLength(value),
+              bytes);
+        });
+    return moved;
   }
 }

@@ -34,7 +34,7 @@ public abstract class TablePart<P extends TablePart<P>> implements LedgerPart<P>
   }
 
   @Override
-  public final long heapBytes() {
+  public long heapBytes() {
     return size() == 0 ? 0 : table.heapBytes();
   }
 

@@ -21,30 +21,47 @@ import java.util.concurrent.TimeUnit;
  */
 public record PartyThresholds(
     String workspace, Party party, LimitSet limitSet, Limit limit, Period period) {
+  /** How many of them that much more work would cross, before the row has counted it. */
+  public static int countAhead(long work, SubjectRow row, Limit limit, long periodEndMs) {
+    long before = row.unrefundedWork(limit, periodEndMs);
+    return between(before, before + work, row.size(limit, periodEndMs), limit).size();
+  }
+
   /** Once the row has counted that work. */
   public List<Alert> crossedBy(long work, SubjectRow row, long nowMs) {
     long size = row.size(limit, period.endMs());
     long after = row.unrefundedWork(limit, period.endMs());
-    List<Alert> alerts = new ArrayList<>(0);
-    for (int percent : limit.spec().extras().alertAt()) {
-      if (reaches(after, size, percent) && !reaches(after - work, size, percent)) {
-        SubjectRow repaid = row.copy();
-        repaid.repay(limitSet, Undecided.NOTHING);
-        LimitUsage usage = repaid.usage(limit, period, nowMs, Undecided.NOTHING);
-        Position id = idOf(row, size, usage.used() + usage.overage() - after, percent);
-        alerts.add(
-            new Alert(
-                id,
-                Alert.Type.THRESHOLD,
-                nowMs,
-                workspace,
-                percent,
-                usage,
-                party.upTo(limit.spec().per()),
-                0));
-      }
+    List<Integer> crossed = between(after - work, after, size, limit);
+    if (crossed.isEmpty()) {
+      return List.of();
+    }
+    SubjectRow repaid = row.copy();
+    repaid.repay(limitSet, Undecided.NOTHING);
+    LimitUsage usage = repaid.usage(limit, period, nowMs, Undecided.NOTHING);
+    List<Alert> alerts = new ArrayList<>();
+    for (int percent : crossed) {
+      alerts.add(
+          new Alert(
+              idOf(row, size, usage.used() + usage.overage() - after, percent),
+              Alert.Type.THRESHOLD,
+              nowMs,
+              workspace,
+              percent,
+              usage,
+              party.upTo(limit.spec().per()),
+              0));
     }
     return alerts;
+  }
+
+  private static List<Integer> between(long before, long after, long size, Limit limit) {
+    List<Integer> crossed = new ArrayList<>(0);
+    for (int percent : limit.spec().extras().alertAt()) {
+      if (reaches(after, size, percent) && !reaches(before, size, percent)) {
+        crossed.add(percent);
+      }
+    }
+    return crossed;
   }
 
   private static boolean reaches(long work, long size, int percent) {

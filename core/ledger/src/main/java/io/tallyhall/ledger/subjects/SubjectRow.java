@@ -121,12 +121,28 @@ public final class SubjectRow {
   }
 
   public Per level() {
+    return levelAt(position);
+  }
+
+  public static Per levelAt(Position position) {
     return (position.keyHigh() & 1) == 0 ? Per.SUBJECT : Per.MEMBER;
   }
 
   /** Its subject's, or its member's if that is known. */
   public @Nullable String name() {
     return name.length == 0 ? null : new String(name, UTF_8);
+  }
+
+  public int nameLength() {
+    return name.length;
+  }
+
+  /** Of an encoded row whose position has been read. */
+  public static int readNameLength(ByteReader in) {
+    if ((in.varint() & HAS_RANK) != 0) {
+      in.varint();
+    }
+    return in.upTo(Rules.MAX_TEXT_BYTES);
   }
 
   /** The row must be that party's. */

@@ -4,6 +4,7 @@ import io.tallyhall.api.Alert;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
+import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.command.AlertCommand;
 import io.tallyhall.ledger.rules.WatchChain;
 import io.tallyhall.ledger.state.Accounts;
@@ -61,6 +62,9 @@ public final class AlertSweeper {
 
   /** True if it should go on at the next quick tick. */
   public boolean sweep() {
+    if (term.time().isKnown()) {
+      ofParties.dropTheExcess();
+    }
     if (soonestDueMs() > term.time().nowMs()
         || !term.time().isKnown()
         || term.pipeline().isCongested()) {
@@ -145,6 +149,13 @@ public final class AlertSweeper {
     List<Alert> unsent = account.alerts().unsent();
     boolean lacksMemory =
         unsent.size() > MOST_UNSENT_WITHOUT_MEMORY && !term.node().memory().hasRoomForAlerts(term);
+    int mostUnsent =
+        lacksMemory
+            ? Math.clamp(
+                term.node().memory().marginForAlerts(term) / Alerts.ALERT_BYTES,
+                MOST_UNSENT_WITHOUT_MEMORY,
+                MOST_UNSENT)
+            : MOST_UNSENT;
     List<Alert> dropped = new ArrayList<>();
     for (int i = 0; i < unsent.size(); i++) {
       Alert alert = unsent.get(i);
@@ -152,7 +163,7 @@ public final class AlertSweeper {
         continue;
       }
       int most =
-          sender.isRepeat(alert.id()) && lacksMemory ? MOST_UNSENT_WITHOUT_MEMORY : MOST_UNSENT;
+          sender.isRepeat(alert.id()) && lacksMemory ? MOST_UNSENT_WITHOUT_MEMORY : mostUnsent;
       if (unsent.size() - i > most || sender.isTooOld(alert)) {
         dropped.add(alert);
       } else {

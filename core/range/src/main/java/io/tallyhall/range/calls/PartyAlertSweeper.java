@@ -7,25 +7,52 @@ import io.tallyhall.api.Position;
 import io.tallyhall.ledger.state.PartyAlerts;
 import io.tallyhall.range.leader.LeaderTerm;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Goes round a range's unsent alerts of subjects and members, and keeps them within bounds. */
 final class PartyAlertSweeper {
-  /** Of one workspace in one range, which is about 40,000 alerts. */
-  static final long MOST_BYTES = 8 << 20;
-
-  private static final long MOST_BYTES_WITHOUT_MEMORY = 64 << 10;
   private static final int LOOKS_A_TICK = 512;
+  private static final int DROPS_AT_ONCE = 8_192;
 
   private final LeaderTerm term;
   private final AlertSender sender;
   private Position next = Position.MIN;
+  private boolean isDropping;
+
+  /** Of those that apply has had no room for. */
+  private long droppedAndCounted;
 
   PartyAlertSweeper(LeaderTerm term, AlertSender sender) {
     this.term = term;
     this.sender = sender;
+    droppedAndCounted = term.ledger().partyAlerts().dropped();
+  }
+
+  /** This goes on while the log is congested, since that is when they pile up. */
+  void dropTheExcess() {
+    PartyAlerts unsent = term.ledger().partyAlerts();
+    if (unsent.dropped() > droppedAndCounted) {
+      term.node().alerts().noteDropped((int) (unsent.dropped() - droppedAndCounted));
+      droppedAndCounted = unsent.dropped();
+    }
+    if (isDropping || unsent.size() == 0 || !term.pipeline().owns(term.ledger().bounds().first())) {
+      return;
+    }
+    long keptBytes = new PartyAlertRoom(term).keptBytes();
+    List<Position> ids = new ArrayList<>();
+    for (Position workspace :
+        unsent.heapBytes() > keptBytes ? unsent.workspacesBeyond(keptBytes) : List.<Position>of()) {
+      ids.addAll(unsent.excessOf(workspace, keptBytes, DROPS_AT_ONCE - ids.size()));
+      if (ids.size() == DROPS_AT_ONCE) {
+        break;
+      }
+    }
+    ids.removeIf(id -> !term.pipeline().owns(id));
+    if (!ids.isEmpty()) {
+      isDropping = true;
+      ids.forEach(id -> sender.drop(List.of(requireNonNull(unsent.get(id)))));
+      term.pipeline().afterLog(() -> isDropping = false);
+    }
   }
 
   /** True if it should go on at the next quick tick. */
@@ -35,18 +62,12 @@ final class PartyAlertSweeper {
     unsent.scan(next, id -> ids.add(id) && ids.size() <= LOOKS_A_TICK);
     boolean hasMore = ids.size() > LOOKS_A_TICK;
     next = hasMore ? ids.removeLast() : Position.MIN;
-    Map<Long, Long> bytesByWorkspace = new HashMap<>();
-    boolean lacksMemory = !ids.isEmpty() && !term.node().memory().hasRoomForAlerts(term);
     boolean isBusy = false;
     for (Position id : ids) {
       if (sender.isDue(id) && term.pipeline().owns(id)) {
         isBusy = true;
         Alert alert = requireNonNull(unsent.get(id));
-        long most = lacksMemory && sender.isRepeat(id) ? MOST_BYTES_WITHOUT_MEMORY : MOST_BYTES;
-        if (sender.isTooOld(alert)
-            || (unsent.heapBytes() > most
-                && bytesByWorkspace.computeIfAbsent(id.workspace(), _ -> unsent.bytesOf(id))
-                    > most)) {
+        if (sender.isTooOld(alert)) {
           sender.drop(List.of(alert));
         } else {
           sender.offer(alert);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
-import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.ListSubjects;
@@ -25,7 +24,6 @@ import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.rules.PartyBudgets;
 import io.tallyhall.ledger.state.LedgerState;
-import io.tallyhall.ledger.state.PartyClaims;
 import io.tallyhall.ledger.state.Subjects;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.range.escrow.Escrow;
@@ -65,6 +63,9 @@ public final class SubjectCalls {
           1_000,
           null);
 
+  /** With more, new rows could reserve an ample heap before it is next measured. */
+  private static final int FEW_LIMITS = 8;
+
   /** Keeps a page within a frame. */
   private static final int MOST_ROWS_OF_USAGE = 4_000;
 
@@ -83,8 +84,13 @@ public final class SubjectCalls {
     ledger = term.ledger();
   }
 
-  /** Null if the party has its rows for those limits or may get them, and otherwise the refusal. */
-  static @Nullable Answer admit(LeaderTerm term, Account account, Party party, int[] limits) {
+  /**
+   * Null if the party has its rows for those limits or may get them, and otherwise the refusal.
+   *
+   * @param moreBytes what the call adds to a row beside its counters
+   */
+  static @Nullable Answer admit(
+      LeaderTerm term, Account account, Party party, int[] limits, int moreBytes) {
     if (party.isNone()) {
       return null;
     } else if (!term.ledger()
@@ -93,22 +99,34 @@ public final class SubjectCalls {
       return DIVIDED;
     } else if (isFull(term.ledger(), account, party)) {
       return FULL;
-    } else if (term.node().memory().isAmple(term.node().nanos())) {
+    } else if (account.limitSet().limits().size() <= FEW_LIMITS
+        && term.node().memory().isAmple(term.node().nanos())) {
       return null;
     }
-    Per seen = Per.WORKSPACE;
-    for (int limit : limits) {
-      LimitSpec spec = account.limitSet().limit(limit).spec();
-      if (spec.per() != seen && PartyClaims.applies(spec, party)) {
-        seen = spec.per();
-        if (!term.ledger().subjects().has(account, party, seen)) {
-          return term.node()
-              .memory()
-              .admitSubject(term, account, Subjects.heapBytesFor(party, seen, limits.length));
-        }
+    Subjects rows = term.ledger().subjects();
+    long newBytes = moreBytes;
+    boolean mayGrow = false;
+    for (Per level : List.of(Per.SUBJECT, Per.MEMBER)) {
+      if (party.names(level) && countsOn(level, account.limitSet(), limits)) {
+        int bytes = rows.heapBytesOf(account, party, level);
+        int fullBytes = rows.heapBytesFor(account, party, level);
+        newBytes += bytes == 0 ? fullBytes : 0;
+        mayGrow |= bytes < fullBytes;
       }
     }
-    return null;
+    if (newBytes > 0) {
+      return term.node().memory().admitSubject(term, account, newBytes);
+    }
+    return mayGrow ? term.node().memory().admitLongerRow(term, account) : null;
+  }
+
+  private static boolean countsOn(Per level, LimitSet limitSet, int[] limits) {
+    for (int limit : limits) {
+      if (limitSet.limit(limit).spec().per() == level) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isFull(LedgerState ledger, Account account, Party party) {

@@ -4,9 +4,11 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.command.RefuseWaitingChange;
 import io.tallyhall.ledger.command.WorkspaceCommand;
 import io.tallyhall.ledger.command.WorkspaceCommand.Cause;
 import io.tallyhall.ledger.limits.ChangeRule;
@@ -23,6 +25,7 @@ import io.tallyhall.range.leader.RangeRefusals;
 import io.tallyhall.range.leader.TicketOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Logs the changes of a whole workspace, with what apply cannot work out: periods and grounds. */
@@ -30,6 +33,8 @@ public final class WorkspaceProposer {
   /** For a command that came out {@code SHORT}. */
   public static final String GATHERING =
       "busy: the workspace's usage is being counted, or its earlier changes are being made";
+
+  private static final String NO_MEMORY = "plan: a node's memory had no room for its limits";
 
   private static final long LEAST_RETENTION_MS = 24 * 3_600_000;
 
@@ -109,9 +114,23 @@ public final class WorkspaceProposer {
     for (PlanLimit put : expected.puts()) {
       Period period = term.periods().find(account, put, timeMs);
       if (period == null) {
-        return term.refusals().busy(PeriodOpener.unknownZone(put.spec()));
+        Answer refusal = lacksTheZoneOf(put, draft, expected);
+        return account != null && hasWaited
+            ? refuseWaiting(account, Transition.unknownZoneOf(put), refusal, step)
+            : refusal;
       }
       periods.add(new WorkspaceCommand.CurrentPeriod(put.name(), put.spec(), period));
+    }
+    if (!Objects.equals(
+        expected.settings().scheduled(), expected.before().settings().scheduled())) {
+      for (PlanLimit put : Transition.ofWaiting(expected.before(), expected.settings()).puts()) {
+        if (!knowsZonesOf(List.of(put))) {
+          return lacksTheZoneOf(put, draft, expected);
+        }
+      }
+    }
+    if (account != null && hasWaited && !term.node().memory().admitsDueChange(term, account)) {
+      return refuseWaiting(account, NO_MEMORY, term.refusals().busy("busy: " + NO_MEMORY), step);
     }
     Answer noMemory =
         hasWaited ? null : term.node().memory().admitTransition(term, account, draft, expected);
@@ -131,6 +150,36 @@ public final class WorkspaceProposer {
       TicketOrder.noteApply(term, draft.workspace());
     }
     term.pipeline().submit(draft.with(periods, grounds), step);
+    return null;
+  }
+
+  public boolean knowsZonesOf(List<PlanLimit> limits) {
+    return limits.stream().allMatch(limit -> term.periods().knows(limit.spec().timeZone()));
+  }
+
+  /**
+   * A zone that the workspace has used is only lacking here. Earlier releases stored plans with any
+   * zone, and a first call waits until such a default is mended, since it is not the caller's
+   * fault.
+   */
+  private Answer lacksTheZoneOf(PlanLimit put, WorkspaceCommand draft, Transition change) {
+    if (change.hasUsedTheZoneOf(put)) {
+      return term.refusals().busy(PeriodOpener.unknownZone(put.spec()));
+    }
+    return draft.cause() == Cause.ASKED
+        ? new Answer.Refused(Status.INVALID, Transition.unknownZoneOf(put))
+        : term.refusals().busy("busy: " + Transition.unknownZoneOf(put));
+  }
+
+  /** Before cluster format 9 the change can only wait, and this returns {@code meanwhile}. */
+  private @Nullable Answer refuseWaiting(
+      Account account, String reason, Answer meanwhile, LogStep step) {
+    if (!term.node().usesFormat9()) {
+      return meanwhile;
+    }
+    long version = account.limitSet().settings().version();
+    term.pipeline()
+        .submit(new RefuseWaitingChange(account.first(), account.name(), version, reason), step);
     return null;
   }
 

@@ -3,12 +3,14 @@ package io.tallyhall.replication.local;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.raft.Membership;
+import io.tallyhall.replication.PartyRows;
 import io.tallyhall.replication.Spread;
 import io.tallyhall.replication.StateBudget;
 import io.tallyhall.replication.state.AppliedState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,13 @@ import org.jspecify.annotations.Nullable;
  * leaders and receivers of snapshots look at it. What is logged is applied whatever it says.
  */
 public final class StateMemory implements StateBudget {
-  /** One node's figures. */
-  public record Use(long usedBytes, long budgetBytes) {}
+  /** One node's figures. A peer of release 0.8.0 reserves nothing. */
+  public record Use(long usedBytes, long budgetBytes, long reservedBytes) {
+    private long freeBytes(double share, boolean countsAllReserved) {
+      boolean counts = countsAllReserved || usedBytes + reservedBytes <= budgetBytes;
+      return (long) (share * budgetBytes) - usedBytes - (counts ? reservedBytes : 0);
+    }
+  }
 
   /** Keeps a report small. The workspaces that it leaves out take a 32nd of the use at most. */
   private static final int REPORTED_WORKSPACES = 32;
@@ -35,10 +42,10 @@ public final class StateMemory implements StateBudget {
   /** Longer than a refused caller is told to wait. */
   private static final long LATELY_MILLIS = 60_000;
 
-  private record Heard(Use use, Map<Long, Long> slices, long ownUsedBytes) {}
+  private record Heard(Use use, Map<Long, Long> slices, Use own) {}
 
   /** A replica's part in the sums. {@code slice} is the workspace that it lies wholly inside. */
-  private record Counted(long bytes, @Nullable Long slice) {}
+  private record Counted(long bytes, long reservedBytes, @Nullable Long slice) {}
 
   private final HostContext host;
   private final ReplicaRegistry replicas;
@@ -47,8 +54,11 @@ public final class StateMemory implements StateBudget {
   private final WorkspaceRanges workspaces;
   private final Map<Long, Heard> peers = new HashMap<>();
   private final Map<Long, Long> slicesByWorkspace = new HashMap<>();
+  private final Map<Long, Long> reservedByWorkspace = new HashMap<>();
   private long budgetBytes = UNBOUNDED;
   private long usedBytes;
+  private long reservedBytes;
+  private long reservedByOtherLanes;
   private @Nullable Long refusedAtNanos;
 
   public StateMemory(HostContext host, ReplicaRegistry replicas, NodeRoom recordRoom) {
@@ -82,7 +92,13 @@ public final class StateMemory implements StateBudget {
 
   public Use use() {
     measure();
-    return new Use(usedBytes, budgetBytes);
+    return new Use(usedBytes, budgetBytes, reservedBytes + reservedByOtherLanes);
+  }
+
+  /** {@code exchange} is told what this lane has reserved, and returns what the others have. */
+  public void shareReserved(LongUnaryOperator exchange) {
+    measure();
+    reservedByOtherLanes = exchange.applyAsLong(reservedBytes);
   }
 
   /** By workspace, for the largest: what the replicas take that lie wholly inside it. */
@@ -95,21 +111,40 @@ public final class StateMemory implements StateBudget {
   }
 
   public void hear(long node, Use use, Map<Long, Long> largestSlices) {
-    measure();
-    peers.put(node, new Heard(use, largestSlices, usedBytes));
+    peers.put(node, new Heard(use, largestSlices, use()));
   }
 
   @Override
   public long freeBytes(long group, double share) {
-    measure();
-    long free = (long) (share * budgetBytes) - usedBytes;
+    return freeBytes(group, share, false);
+  }
+
+  @Override
+  public long unreservedBytes(long group, double share) {
+    return freeBytes(group, share, true);
+  }
+
+  private long freeBytes(long group, double share, boolean countsAllReserved) {
+    long free = use().freeBytes(share, countsAllReserved);
     LocalReplica replica = replicas.get(group);
     if (replica == null) {
       return free;
     }
     Membership members = replica.raft().membership();
     return Math.min(
-        free, Math.min(leastFree(members.voters(), share), leastFree(members.learners(), share)));
+        free,
+        Math.min(
+            leastFree(members.voters(), share, countsAllReserved),
+            leastFree(members.learners(), share, countsAllReserved)));
+  }
+
+  @Override
+  public long reservedBytes(long group, Position position, long inRange) {
+    measure();
+    LocalReplica replica = replicas.get(group);
+    Bounds bounds = replica == null ? null : replica.positions();
+    long inSlices = reservedByWorkspace.getOrDefault(position.workspace(), 0L);
+    return bounds != null && bounds.withinOneWorkspace() ? inSlices : inSlices + inRange;
   }
 
   @Override
@@ -133,12 +168,13 @@ public final class StateMemory implements StateBudget {
 
   @Override
   public long spareBytes() {
-    measure();
-    long mostUsed = usedBytes;
+    Use own = use();
+    long mostUsed = own.usedBytes() + own.reservedBytes();
     for (Heard heard : peers.values()) {
-      mostUsed = Math.max(mostUsed, heard.use().usedBytes());
+      mostUsed = Math.max(mostUsed, heard.use().usedBytes() + heard.use().reservedBytes());
     }
-    long leastFree = Math.min(budgetBytes - usedBytes, leastFree(List.copyOf(peers.keySet()), 1));
+    long leastFree =
+        Math.min(own.freeBytes(1, true), leastFree(List.copyOf(peers.keySet()), 1, true));
     return leastFree - 2 * mostUsed;
   }
 
@@ -149,7 +185,7 @@ public final class StateMemory implements StateBudget {
     return replica == null
             || bounds == null
             || (isInterior(bounds, position) && !replica.reshaping().isUnderWay())
-        ? new Spread(1, 1, 0, freeBytes(group, 1))
+        ? new Spread(1, 1, 0, freeBytes(group, 1), rowsOf(replica, position))
         : workspaces.spread(group, position);
   }
 
@@ -183,13 +219,18 @@ public final class StateMemory implements StateBudget {
   }
 
   /** A peer is taken to have grown as this node has since its report, since they share ranges. */
-  private long leastFree(List<Long> nodes, double share) {
+  private long leastFree(List<Long> nodes, double share, boolean countsAllReserved) {
     long least = UNBOUNDED;
     for (int i = 0; i < nodes.size(); i++) {
       Heard heard = peers.get(nodes.get(i));
       if (heard != null) {
-        long used = heard.use().usedBytes() + usedBytes - heard.ownUsedBytes();
-        least = Math.min(least, (long) (share * heard.use().budgetBytes()) - used);
+        long reserved = reservedBytes + reservedByOtherLanes - heard.own().reservedBytes();
+        var now =
+            new Use(
+                heard.use().usedBytes() + usedBytes - heard.own().usedBytes(),
+                heard.use().budgetBytes(),
+                Math.max(0, heard.use().reservedBytes() + reserved));
+        least = Math.min(least, now.freeBytes(share, countsAllReserved));
       }
     }
     return least;
@@ -213,23 +254,38 @@ public final class StateMemory implements StateBudget {
   private void recount(LocalReplica replica) {
     Counted before = counted.remove(replica);
     if (before != null) {
-      add(-before.bytes(), before.slice());
+      add(before, -1);
     }
     if (!replica.isRetired()) {
       Bounds bounds = replica.positions();
       Long slice =
           bounds != null && bounds.withinOneWorkspace() ? bounds.first().workspace() : null;
-      long bytes = bytesOf(replica);
-      counted.put(replica, new Counted(bytes, slice));
-      add(bytes, slice);
+      AppliedState state = replica.state();
+      var now =
+          new Counted(bytesOf(replica), state == null ? 0 : state.machine().reservedBytes(), slice);
+      counted.put(replica, now);
+      add(now, 1);
     }
   }
 
-  private void add(long bytes, @Nullable Long slice) {
-    usedBytes += bytes;
-    if (slice != null && slicesByWorkspace.merge(slice, bytes, Long::sum) == 0) {
-      slicesByWorkspace.remove(slice);
+  private void add(Counted part, int sign) {
+    usedBytes += sign * part.bytes();
+    reservedBytes += sign * part.reservedBytes();
+    if (part.slice() != null) {
+      add(slicesByWorkspace, part.slice(), sign * part.bytes());
+      add(reservedByWorkspace, part.slice(), sign * part.reservedBytes());
     }
+  }
+
+  private static void add(Map<Long, Long> sums, Long workspace, long bytes) {
+    if (bytes != 0 && sums.merge(workspace, bytes, Long::sum) == 0) {
+      sums.remove(workspace);
+    }
+  }
+
+  private static PartyRows rowsOf(@Nullable LocalReplica replica, Position position) {
+    AppliedState state = replica == null ? null : replica.state();
+    return state == null ? PartyRows.NONE : state.machine().rowsOf(position);
   }
 
   /** Only the workspaces at a range's two ends can have other ranges. */

@@ -2,6 +2,7 @@ package io.tallyhall.replication.local;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.replication.PartyRows;
 import io.tallyhall.replication.Spread;
 import io.tallyhall.replication.StateBudget;
 import io.tallyhall.replication.StateMachine;
@@ -36,12 +37,14 @@ final class WorkspaceRanges {
     double width = 0;
     long copies = 0;
     long free = budget.freeBytes(group, 1);
+    PartyRows rows = PartyRows.NONE;
     for (LocalReplica replica : replicas.all()) {
       Bounds bounds = replica.positions();
       AppliedState state = replica.state();
       if (bounds != null && state != null && bounds.overlaps(workspace)) {
         StateMachine machine = state.machine();
         here++;
+        rows = rows.plus(machine.rowsOf(position));
         width += widthWithin(bounds, position);
         copies += Math.min(machine.copyBytes(position), machine.heapBytesOf(position));
         free = Math.min(free, budget.freeBytes(replica.group(), 1));
@@ -52,7 +55,7 @@ final class WorkspaceRanges {
     for (Proposed split : proposed.values()) {
       ranges = Math.max(ranges, split.ranges().getOrDefault(position.workspace(), 0));
     }
-    return new Spread(ranges, here, copies, free);
+    return new Spread(ranges, here, copies, free, rows);
   }
 
   /**

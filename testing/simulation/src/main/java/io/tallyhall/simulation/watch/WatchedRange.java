@@ -6,6 +6,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.range.RangeMachine;
 import io.tallyhall.range.RangeMachine.Balance;
+import io.tallyhall.replication.PartyRows;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.simulation.world.FaultPoint;
@@ -122,6 +123,16 @@ final class WatchedRange implements StateMachine {
   @Override
   public long heapBytesOf(Position position) {
     return range.heapBytesOf(position);
+  }
+
+  @Override
+  public long reservedBytes() {
+    return range.reservedBytes();
+  }
+
+  @Override
+  public PartyRows rowsOf(Position position) {
+    return range.rowsOf(position);
   }
 
   @Override
