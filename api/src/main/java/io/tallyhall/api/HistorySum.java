@@ -1,23 +1,53 @@
 package io.tallyhall.api;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up usage by its start and labels. A sum stops at {@link Rules#MAX_AMOUNT}. */
 public final class HistorySum {
-  private final TreeMap<Long, Map<Labels, Map<String, Long>>> byStart = new TreeMap<>();
+  private static final int ROW_BYTES = 190;
+  private static final int AMOUNT_BYTES = 15;
+  private static final int LABELS_BYTES = 600;
+
+  private final TreeMap<Long, Map<Labels, MeterSums>> byStart = new TreeMap<>();
+
+  /** Each range's answer brings its own copies. */
+  private final Map<Labels, Labels> known = new HashMap<>();
+
+  private long heapBytes;
   private long sinceMs;
   private long merges;
 
+  /** The most that a page takes, and that it adds to a sum. */
+  public static long heapBytesOf(HistoryPage page) {
+    Set<Labels> labels = new HashSet<>();
+    long bytes = 0;
+    for (HistoryPage.Row row : page.rows()) {
+      bytes += ROW_BYTES + (long) AMOUNT_BYTES * row.amounts().size();
+      bytes += labels.add(row.labels()) ? LABELS_BYTES : 0;
+    }
+    return bytes;
+  }
+
+  /** An estimate, with the {@link #total}. */
+  public long heapBytes() {
+    return heapBytes + (long) LABELS_BYTES * known.size();
+  }
+
   public void add(long startMs, Labels labels, String meter, long amount) {
-    byStart
-        .computeIfAbsent(startMs, absent -> new LinkedHashMap<>())
-        .computeIfAbsent(labels, absent -> new TreeMap<>())
-        .merge(meter, amount, (one, other) -> Math.min(one + other, Rules.MAX_AMOUNT));
+    MeterSums sums =
+        byStart
+            .computeIfAbsent(startMs, absent -> new LinkedHashMap<>())
+            .computeIfAbsent(known.computeIfAbsent(labels, it -> it), absent -> new MeterSums());
+    heapBytes += sums.isEmpty() ? ROW_BYTES : 0;
+    heapBytes += sums.add(meter, amount) ? AMOUNT_BYTES : 0;
   }
 
   /** Adds the answer to a read, and returns the next read, or null if the sum is whole. */
@@ -25,6 +55,8 @@ public final class HistorySum {
     Position home = read.position().firstOfWorkspace();
     if (read.position().equals(home)) {
       byStart.clear();
+      known.clear();
+      heapBytes = 0;
       merges = page.merges();
     } else if (page.merges() > merges) {
       // Usage has moved to home since that was read.

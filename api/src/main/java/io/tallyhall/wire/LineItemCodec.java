@@ -7,6 +7,7 @@ import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.Labels;
+import io.tallyhall.api.MeterSums;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
@@ -15,7 +16,6 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The feed, and usage by hour and day. */
@@ -143,9 +143,9 @@ final class LineItemCodec implements FeatureCodec {
   }
 
   private static Map<String, Long> readSums(String[] meters, ByteReader in) {
-    Map<String, Long> sums = new TreeMap<>();
+    MeterSums sums = new MeterSums();
     for (int left = in.count(); left > 0; left--) {
-      sums.put(in.oneOf(meters), in.varint());
+      sums.add(in.oneOf(meters), in.varint());
     }
     return sums;
   }

@@ -377,6 +377,27 @@ class LineItemsTest {
         && usage.limits().stream().anyMatch(LimitUsage::closed);
   }
 
+  @Test
+  void largeReadsOfHistoryTakeTurnsForTheirRoom() {
+    itemise(1_000_000, 1);
+    for (int hour = 0; hour < 48; hour++) {
+      rig.skipTo(Rig.START_MS + hour * HOUR_MS + 1_000);
+      for (int user = 0; user < 200; user++) {
+        Labels labels = Labels.of("user", "u" + user);
+        rig.ask(Request.Decide.charge(SHOP, hour + "-" + user, tokens(1)).labelled(labels));
+      }
+    }
+    var read = new ReadHistory(SHOP, ReadHistory.Step.HOUR, List.of("user"));
+    rig.ranges.getFirst().frozen = true;
+    List<List<Answer>> answers = IntStream.range(0, 24).mapToObj(_ -> rig.send(read)).toList();
+    rig.ranges.getFirst().frozen = false;
+    rig.pass(20);
+
+    assertThat(answers.stream().map(it -> it.getFirst().status()))
+        .containsOnly(Status.OK, Status.BUSY);
+    assertThat(((HistoryPage) rig.ask(read)).rows()).hasSize(48 * 200);
+  }
+
   private void itemise(long size, int ways) {
     rig = Rig.withLimit(size, ways);
     setItemise(true);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Bounds the {@link ParsedSize} of the large bodies of running requests, and what tokens of one
  * workspace take of that. A body may take half of what is free, so that it leaves room for smaller
  * ones. Those would then keep the largest out for ever, so one such at a time may take all that is
- * free. One that is alone always fits.
+ * free. One that is alone always fits. The histories that are being added up have such a room too.
  */
 final class BodyRoom {
   private static final long MOST_BYTES = 512 << 20;
@@ -20,6 +20,10 @@ final class BodyRoom {
 
   BodyRoom(long heapBytes) {
     maxBytes = Math.min(heapBytes / 8, MOST_BYTES);
+  }
+
+  long maxBytes() {
+    return maxBytes;
   }
 
   synchronized long taken() {

@@ -3,8 +3,6 @@ package io.tallyhall.server.http;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedPager;
 import io.tallyhall.api.FeedSelection;
-import io.tallyhall.api.HistoryPage;
-import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.Rules;
@@ -17,6 +15,7 @@ final class LineItemEndpoints {
   private LineItemEndpoints() {}
 
   static void addTo(Routes routes, RunningNode node) {
+    BodyRoom histories = new BodyRoom(Runtime.getRuntime().maxMemory());
     routes.add(
         "GET /v1/feed?cursor&workspace&part&page_size",
         call -> {
@@ -25,7 +24,7 @@ final class LineItemEndpoints {
         });
     routes.add(
         "GET /v1/workspaces/{workspace}/usage/history?by&group",
-        call -> addHistory(call, historyRequest(call), new HistorySum()));
+        call -> new HistoryAnswer(call, histories, historyRequest(call)).begin());
   }
 
   private static ReadFeed feedRequest(HttpCall call) {
@@ -55,28 +54,6 @@ final class LineItemEndpoints {
         call.variable("workspace"),
         new TextForms.Names<>(ReadHistory.Step.values()).parse("by", by == null ? "" : by),
         group == null ? List.of() : List.of(group.split(",", -1)));
-  }
-
-  private static void addHistory(HttpCall call, ReadHistory request, HistorySum sum) {
-    call.ask(
-        request,
-        answer -> {
-          if (answer instanceof HistoryPage page) {
-            HttpCall.OFF_THREAD.execute(() -> addPage(call, request, sum, page));
-          } else {
-            reply(call, answer, null);
-          }
-        });
-  }
-
-  private static void addPage(
-      HttpCall call, ReadHistory request, HistorySum sum, HistoryPage page) {
-    ReadHistory next = sum.add(request, page);
-    if (next != null) {
-      call.thread().execute(() -> addHistory(call, next, sum));
-    } else {
-      reply(call, sum.answerTo(request), null);
-    }
   }
 
   /** Writing thousands of rows would hold up the I/O thread's decisions. */

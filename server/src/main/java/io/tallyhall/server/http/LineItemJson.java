@@ -38,19 +38,17 @@ final class LineItemJson {
   }
 
   static void write(HistoryPage page, JsonGenerator json) throws IOException {
-    AnswerJson fields = new AnswerJson(json);
-    fields.objects(
-        "history",
-        page.rows(),
-        row -> {
-          fields.instant("start", row.startMs());
-          write(row.labels(), json);
-          json.writeObjectFieldStart("amounts");
-          for (Map.Entry<String, Long> amount : row.amounts().entrySet()) {
-            json.writeNumberField(amount.getKey(), amount.getValue());
-          }
-          json.writeEndObject();
-        });
+    new AnswerJson(json).objects("history", page.rows(), row -> write(row, json));
+  }
+
+  static void write(HistoryPage.Row row, JsonGenerator json) throws IOException {
+    new AnswerJson(json).instant("start", row.startMs());
+    write(row.labels(), json);
+    json.writeObjectFieldStart("amounts");
+    for (Map.Entry<String, Long> amount : row.amounts().entrySet()) {
+      json.writeNumberField(amount.getKey(), amount.getValue());
+    }
+    json.writeEndObject();
   }
 
   private static void write(Labels labels, JsonGenerator json) throws IOException {

@@ -11,6 +11,12 @@ interface Responder {
   /** Sends this much of the body now. The first part also gives the code and the headers. */
   void respondInPart(FullHttpResponse part);
 
+  /** False if the request has ended, or asks for no body. */
+  boolean takesParts();
+
+  /** Whether the caller has yet to read much of what it was sent. */
+  boolean hasUnreadParts();
+
   /** See {@link RequestRounds#gapNanos}. */
   long roundNanos();
 

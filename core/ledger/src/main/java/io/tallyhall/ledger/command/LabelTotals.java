@@ -9,11 +9,12 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,12 +168,17 @@ public final class LabelTotals {
   }
 
   public List<Cell> cells() {
-    return Stream.concat(
-            whole.cells(false),
-            partsByName.values().stream()
-                .flatMap(parts -> parts.cells(true))
-                .filter(cell -> cell.labels != null))
-        .toList();
+    List<Cell> all = new ArrayList<>();
+    forEach(all::add);
+    return all;
+  }
+
+  /** A list of them takes several times what they do here. */
+  public void forEach(Consumer<Cell> visitor) {
+    whole.cells(false).forEach(visitor);
+    for (LabelCells parts : partsByName.values()) {
+      parts.cells(true).filter(cell -> cell.labels != null).forEach(visitor);
+    }
   }
 
   public long heapBytes() {

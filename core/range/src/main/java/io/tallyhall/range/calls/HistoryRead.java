@@ -11,8 +11,10 @@ import io.tallyhall.ledger.command.LabelTotals;
 import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.ReadRoom;
 import io.tallyhall.range.leader.ReadStep;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one range's share of a workspace's usage by hour or day. */
 public final class HistoryRead {
+  /** For 48 hours of all the labels that a range tells apart. */
+  private static final long MOST_BYTES_OF_ROWS = 5 << 20;
+
   private record StartAndMeter(long startMs, int meter) {}
 
   private HistoryRead() {}
@@ -40,14 +45,31 @@ public final class HistoryRead {
           ? HomeCalls.noSuchWorkspace()
           : new HistoryPage(List.of(), sinceMs, next, 0);
     }
+    ReadRoom room = term.node().memory().reads();
+    long bytes = bytesToRead(ledger.histories().heapBytesOf(account));
+    if (!room.tryTake(bytes)) {
+      return term.refusals().busy("busy: this node has too many large reads under way");
+    }
     LabelTotals totals = ledger.histories().snapshot(account);
     List<String> meters = account.limitSet().meters();
     long merges = account.absorbed().count();
     term.node()
         .inWorker(
-            () -> new HistoryPage(rows(request, totals, meters, sinceMs), sinceMs, next, merges),
+            () -> {
+              try {
+                return new HistoryPage(
+                    rows(request, totals, meters, sinceMs), sinceMs, next, merges);
+              } finally {
+                room.giveBack(bytes);
+              }
+            },
             attempt::reply);
     return null;
+  }
+
+  /** The totals may be copied for it. A row takes twelve times its cell, but rows are bounded. */
+  private static long bytesToRead(long storedBytes) {
+    return 2 * storedBytes + Math.min(12 * storedBytes, MOST_BYTES_OF_ROWS);
   }
 
   private static List<HistoryPage.Row> rows(
@@ -59,30 +81,32 @@ public final class HistoryRead {
                 .collect(Collectors.toMap(name -> name, _ -> ReadHistory.OTHER)));
     Map<Labels, Labels> grouped = new HashMap<>();
     HistorySum sum = new HistorySum();
-    List<LabelTotals.Cell> cells =
-        totals.cells().stream()
-            .filter(cell -> cell.step() == request.by() && cell.startMs() >= sinceMs)
-            .toList();
+    Map<StartAndMeter, Long> untold = new LinkedHashMap<>();
     Map<StartAndMeter, Long> toldApart = new HashMap<>();
-    for (LabelTotals.Cell cell : cells) {
-      Labels all = cell.labels();
-      if (all == null
-          || (cell.isPartOfOther() && !all.toMap().keySet().equals(other.toMap().keySet()))) {
-        continue;
-      }
-      Labels labels = grouped.computeIfAbsent(all, _ -> all.only(request.group()));
-      sum.add(cell.startMs(), labels, meters.get(cell.meter()), cell.amount());
-      if (cell.isPartOfOther()) {
-        toldApart.merge(new StartAndMeter(cell.startMs(), cell.meter()), cell.amount(), Long::sum);
-      }
-    }
-    for (LabelTotals.Cell cell : cells) {
-      Long told = toldApart.get(new StartAndMeter(cell.startMs(), cell.meter()));
-      if (cell.labels() == null && (told == null || told < cell.amount())) {
-        long rest = cell.amount() - (told == null ? 0 : told);
-        sum.add(cell.startMs(), other, meters.get(cell.meter()), rest);
-      }
-    }
+    totals.forEach(
+        cell -> {
+          Labels all = cell.labels();
+          if (cell.step() != request.by() || cell.startMs() < sinceMs) {
+            return;
+          }
+          var key = new StartAndMeter(cell.startMs(), cell.meter());
+          if (all == null) {
+            untold.put(key, cell.amount());
+          } else if (!cell.isPartOfOther() || all.toMap().keySet().equals(other.toMap().keySet())) {
+            Labels labels = grouped.computeIfAbsent(all, _ -> all.only(request.group()));
+            sum.add(cell.startMs(), labels, meters.get(cell.meter()), cell.amount());
+            if (cell.isPartOfOther()) {
+              toldApart.merge(key, cell.amount(), Long::sum);
+            }
+          }
+        });
+    untold.forEach(
+        (key, amount) -> {
+          Long told = toldApart.get(key);
+          if (told == null || told < amount) {
+            sum.add(key.startMs, other, meters.get(key.meter), amount - (told == null ? 0 : told));
+          }
+        });
     return sum.total().rows();
   }
 }
