@@ -10,11 +10,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * No legal call, in any state that legal calls can reach, makes a range throw, makes an entry slow,
- * stays undecided in a healthy cluster, or reads a figure that is out of bounds.
+ * stays undecided in a healthy cluster, or reads a figure that is out of bounds. Nor does it take
+ * heap or work that is not counted; see {@link CostLaws}.
  *
  * <p>For a hunt, {@code -DfuzzSeeds} says how many seeds to run, and {@code -DfirstSeed} where to
  * begin. With {@code -DfuzzLargePercent=0} there are no floods or habits, which take most of the
- * time. A failure shows the last {@code -DfuzzLines} lines of its story.
+ * time. {@code -DfuzzCrowdPercent} of the seeds end with a {@link FuzzedCrowd}. A failure shows the
+ * last {@code -DfuzzLines} lines of its story.
  */
 class CallFuzzTest {
   static LongStream seeds() {

@@ -5,10 +5,11 @@ import static io.tallyhall.range.Rig.SHOP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.WorkspaceChange;
-import io.tallyhall.steps.Steps;
+import io.tallyhall.api.WorkspaceEdit;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -22,9 +23,11 @@ import java.util.stream.IntStream;
 
 /** One seed of {@link CallFuzzTest}: random calls on a rig, between faults and leaps of time. */
 final class FuzzedRun {
-  private static final long MOST_STEPS_OF_AN_ENTRY = Long.getLong("fuzzSteps", 20_000_000);
-
   private static final long PATIENCE_MS = 60_000;
+
+  /** For the periods, spans and hours of history that a range's limits go on to have. */
+  private static final long SLACK_BYTES = 24 << 10;
+
   private static final Request ALL_USAGE = new Request.ReadUsage(SHOP, null, true);
 
   /** What has happened, to be shown after a failure. */
@@ -45,9 +48,7 @@ final class FuzzedRun {
   private static Rig newRig() {
     Rig fresh = new Rig();
     fresh.zones = ZoneId::of;
-    fresh.applies =
-        entry ->
-            assertThat(Steps.of(entry)).as("steps of an entry").isLessThan(MOST_STEPS_OF_AN_ENTRY);
+    fresh.follows = CostLaws::apply;
     return fresh;
   }
 
@@ -89,6 +90,66 @@ final class FuzzedRun {
     leap();
     decide(ALL_USAGE);
     assertReplicasAgree();
+    CostLaws.assertHoldsWhatItCounts(rig);
+    if (dice.chance(Integer.getInteger("fuzzCrowdPercent", 25))) {
+      crowd();
+    }
+  }
+
+  /** It comes last, since its limits by the minute would make any long leap slow. */
+  private void crowd() {
+    upgrade();
+    var resume = new WorkspaceChange.Put(WorkspaceEdit.NONE.suspending(false), rig.millis());
+    decide(new WorkspaceChange(SHOP, resume, ChangeTerms.of(0)));
+    var crowd = new FuzzedCrowd(dice);
+    crowd.firstLimits().forEach(this::decide);
+    decide(crowd.bills());
+    if (dice.chance(35)) {
+      crowd.moreLimits(rig.millis()).forEach(this::decide);
+      for (int minutes = dice.pick(1, 30); minutes > 0; minutes--) {
+        decide(crowd.longJobs(minutes == 1 ? 150 : 1));
+        leapBy(FuzzedCrowd.MINUTE_MS);
+      }
+      decide(crowd.commits());
+    } else {
+      famine(crowd);
+    }
+    assertReplicasAgree();
+    CostLaws.assertHoldsWhatItCounts(rig);
+  }
+
+  /** From when nothing more is admitted, the state must stay within what was counted by then. */
+  private void famine(FuzzedCrowd crowd) {
+    boolean limitsComeFirst = dice.chance(70);
+    if (limitsComeFirst) {
+      crowd.moreLimits(rig.millis()).forEach(this::decide);
+    }
+    long counted = CostLaws.lastingBytes(rig) + rig.reservedBytes();
+    tell("the heap has no more room");
+    rig.admitsNothing = true;
+    pass(20);
+    if (!limitsComeFirst) {
+      crowd.moreLimits(rig.millis()).forEach(this::offer);
+    }
+    for (int round = 0; round < 12; round++) {
+      leapBy(dice.pick(1_300, 1_300, 1_300, 30_000));
+      List<Request> bills = crowd.bills();
+      decide(bills);
+      if (crowd.isExtreme && round % 4 == 0) {
+        decide(crowd.refundsOf(bills));
+      }
+      crowd.growth().stream().limit(round % 3 == 0 ? Long.MAX_VALUE : 0).forEach(this::send);
+      pass(20);
+      assertThat(CostLaws.lastingBytes(rig))
+          .as("the heap, of which %d bytes were counted", counted)
+          .isLessThan((crowd.isExtreme ? 2 : 1) * counted + SLACK_BYTES * rig.ranges.size());
+    }
+  }
+
+  /** For a call that may be refused for good. */
+  private void offer(Request request) {
+    send(request);
+    pass(100);
   }
 
   private Runnable rarely(Runnable event) {

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -126,7 +127,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
       log.add(
           () -> {
             machine.apply(command, proposedIn == pipeline ? proposal : null);
-            applies.accept(() -> withoutZones(() -> follower.apply(command, null)));
+            applies.accept(() -> withoutZones(() -> follows.accept(follower, command)));
           });
     }
 
@@ -177,12 +178,18 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   /** Runs each entry on a follower. */
   Consumer<Runnable> applies = Runnable::run;
 
+  BiConsumer<StateMachine, byte[]> follows = (follower, entry) -> follower.apply(entry, null);
+
   AlertReceiver receiver = AlertReceiver.NONE;
   int clusterFormat;
   long clusterId = 1;
   int alertsDropped;
   int entriesLogged;
   long budgetBytes = 1L << 40;
+
+  /** If set, nothing more may be admitted, though the heap has all that it has counted. */
+  boolean admitsNothing;
+
   long forgottenThroughMs;
   boolean slowDisk;
   boolean aboutToLead;
@@ -499,7 +506,9 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
   @Override
   public long unreservedBytes(long group, double share) {
-    return (long) (share * budgetBytes) - usedBytes() - reservedBytes();
+    return admitsNothing && share <= 1.25
+        ? 0
+        : (long) (share * budgetBytes) - usedBytes() - reservedBytes();
   }
 
   @Override
@@ -521,7 +530,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
   @Override
   public long spareBytes() {
-    return budgetBytes - 3 * (usedBytes() + reservedBytes());
+    return admitsNothing ? 0 : budgetBytes - 3 * (usedBytes() + reservedBytes());
   }
 
   @Override

@@ -27,7 +27,10 @@ public record Alerts(List<AlertWatch> watches, List<Alert> unsent) {
   public static final int ALERT_BYTES = 640;
 
   public Alerts {
-    watches = List.copyOf(watches);
+    if (!(watches instanceof WatchList)) {
+      watches =
+          watches.size() < WatchList.LEAST_SIZE ? List.copyOf(watches) : new WatchList(watches);
+    }
     unsent = List.copyOf(unsent);
   }
 
@@ -36,6 +39,9 @@ public record Alerts(List<AlertWatch> watches, List<Alert> unsent) {
   }
 
   public @Nullable AlertWatch watchOf(int limit, Allotment period) {
+    if (watches instanceof WatchList many) {
+      return many.find(new Budget(limit, period.period().startMs()));
+    }
     for (int i = watches.size() - 1; i >= 0; i--) {
       if (watches.get(i).budget().isOf(limit, period)) {
         return watches.get(i);

@@ -43,6 +43,11 @@ public final class Allowance {
     return isInForce;
   }
 
+  /** Of all workspaces in this entry. */
+  public long visits() {
+    return visitsOfAll;
+  }
+
   public boolean isSpentByAny() {
     return isSpentByAny;
   }

@@ -206,6 +206,35 @@ public final class Periods {
       }
     }
     remove(forgotten);
+    pack(nowMs);
+  }
+
+  /** Before a hold of that instant ends. Otherwise every past period could be unpacked at once. */
+  public void makeRoomToUnpack(long timeMs, long nowMs) {
+    if (byStart.size() > mostUnpacked()
+        && !(lastUsedFromMs <= timeMs && timeMs < lastUsedBeforeMs)) {
+      Map.Entry<Long, Allotment> loose = byStart.floorEntry(timeMs);
+      if (loose == null || !loose.getValue().period().contains(timeMs)) {
+        forgetLastUsed();
+        pack(nowMs);
+      }
+    }
+  }
+
+  /**
+   * What the end of a hold of that age may visit, since packing goes through all periods. It does
+   * not go by which are packed now, for replicas differ in that.
+   */
+  public int visitsToUnpack(long ageMs, LimitSpec spec) {
+    int stored = byStart.size() + packed.size();
+    return stored > mostUnpacked() && ageMs / mostUnpacked() > spec.longestPeriodMs() ? stored : 0;
+  }
+
+  private int mostUnpacked() {
+    return 2 + (byStart.size() + packed.size()) / 16;
+  }
+
+  private void pack(long nowMs) {
     List<PackedPeriods.Entry> over = new ArrayList<>();
     byStart
         .values()
@@ -328,6 +357,10 @@ public final class Periods {
   private void remove(Set<Period> periods) {
     periods.forEach(period -> byStart.remove(period.startMs()));
     packed = packed.without(periods);
+    forgetLastUsed();
+  }
+
+  private void forgetLastUsed() {
     lastUsed = null;
     lastUsedBeforeMs = lastUsedFromMs;
   }

@@ -69,7 +69,9 @@ final class AccountRules {
       if (isAChange(command)) {
         ledger.changeAllowance().charge(account, account.wallets().weight());
       }
-      reviewAfter(command, account);
+      if (needsAReview(command)) {
+        new AlertWork(ledger, account).reviewAfter(command);
+      }
     }
     if (account != null && account.limitSet().forgottenLimits() > forgotten) {
       ledger.histories().dropAllOf(account);
@@ -77,15 +79,13 @@ final class AccountRules {
     return outcome;
   }
 
-  private void reviewAfter(Command.OnAccount command, Account account) {
-    if (command instanceof Command.Open open) {
-      // After an outage, dozens of these come ahead of one command that looks at all the alerts.
-      if (!ledger.usesFormat8() || ledger.timeMs() < open.period().endMs()) {
-        new AlertWork(ledger, account).reviewAfter(open);
-      }
-    } else if (!(command instanceof AlertCommand.Forget && ledger.usesFormat9())) {
-      AlertRules.review(ledger, account);
-    }
+  /** After an outage, dozens of past periods come ahead of one command that looks at them all. */
+  private boolean needsAReview(Command.OnAccount command) {
+    return switch (command) {
+      case Command.Open open -> !ledger.usesFormat8() || ledger.timeMs() < open.period().endMs();
+      case AlertCommand.Forget _ -> !ledger.usesFormat9();
+      default -> true;
+    };
   }
 
   private static boolean isAChange(Command.OnAccount command) {

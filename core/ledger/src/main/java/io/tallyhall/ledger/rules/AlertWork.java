@@ -17,22 +17,38 @@ record AlertWork(LedgerState ledger, Account account) {
   private static final int VISITS_PER_WATCH = 32;
 
   void review() {
-    if (account.isHome() && account.hasAlerts()) {
-      charge(
-          account.wallets().weight() + (long) VISITS_PER_WATCH * account.alerts().watches().size());
-    }
+    charge(visitsOfAReview());
     AlertRules.review(ledger, account);
   }
 
-  /** One entry may open a period of each limit, and cannot put that off. Its review can wait. */
-  void reviewAfter(Command.Open open) {
-    if (!isSpent()) {
-      review();
-    } else if (account.isHome() && account.limitSet().limit(open.limit()).hasAlerts()) {
+  /**
+   * One entry may open a period or move budget for each limit, and cannot put that off. But their
+   * reviews can be left to the leader's next look or census.
+   */
+  void reviewAfter(Command.OnAccount command) {
+    long visits = ledger.usesFormat9() ? visitsOfAReview() : 0;
+    if (visits == 0) {
+      AlertRules.review(ledger, account);
+    } else if (!ledger.reviewAllowance().isSpentBy(account) || !mayGoUnreviewed(command)) {
+      ledger.reviewAllowance().charge(account, visits);
+      AlertRules.review(ledger, account);
+    } else if (command instanceof Command.Open open
+        && account.limitSet().limit(open.limit()).hasAlerts()) {
       Account home = ledger.accounts().edit(account);
       AlertRules.watchUnreviewed(home, home.budgetAt(open.limit(), open.period().middleMs()));
       ledger.accounts().measure(home);
     }
+  }
+
+  private boolean mayGoUnreviewed(Command.OnAccount command) {
+    return command instanceof Command.Open
+        || (command instanceof Command.OfEscrow && account.isShared());
+  }
+
+  private long visitsOfAReview() {
+    return account.isHome() && account.hasAlerts()
+        ? account.wallets().weight() + (long) VISITS_PER_WATCH * account.alerts().watches().size()
+        : 0;
   }
 
   void charge(long visits) {

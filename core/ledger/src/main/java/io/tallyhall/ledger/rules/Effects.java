@@ -67,6 +67,9 @@ public final class Effects {
       Verdict granted,
       long endsByMs) {
     LimitSet limitSet = account.limitSet();
+    if (use.isOnHold()) {
+      new PastPeriodWork(ledger, account).prepare(limits, timeMs);
+    }
     if (limitSet.hasWallets() && account.isHome()) {
       countBesideWallets(account, new Ask(use, limits, timeMs, held, asked, endsByMs), granted);
       return;
@@ -114,7 +117,7 @@ public final class Effects {
     if (calledAWallet) {
       new WalletCalls(ledger, home).finish();
       // It may have changed another period's limit, or turned one final.
-      AlertRules.review(ledger, home);
+      new AlertWork(ledger, home).review();
     } else {
       reviewIf(needsAReview, home);
     }
@@ -152,6 +155,10 @@ public final class Effects {
 
   /** For a granted claim. Home's pools have paid for it, and have got back what it frees. */
   void countPaid(Account account, Claim claim, Verdict verdict) {
+    if (claim.kind().isOnHold()) {
+      int[] limits = claim.lines().stream().mapToInt(Claim.Line::limit).toArray();
+      new PastPeriodWork(ledger, account).prepare(limits, claim.timeMs());
+    }
     boolean needsAReview = false;
     for (int i = 0; i < claim.lines().size(); i++) {
       Claim.Line line = claim.lines().get(i);

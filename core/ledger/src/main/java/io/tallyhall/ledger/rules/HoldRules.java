@@ -114,7 +114,7 @@ final class HoldRules {
     ExpiryOrder order = expiryOrder(account);
     if (order.mustWait(hold, work)) {
       return Outcome.Wait.END_IS_NOT_NEXT;
-    } else if (alertsMustWait(account, hold, work)) {
+    } else if (awaitsTheNextEntry(account, hold, work)) {
       return Outcome.Wait.ALLOWANCE_IS_SPENT;
     } else if (ClaimCommands.freesGathered(account, hold, work)
         || order.needsAClaim(hold)
@@ -160,7 +160,7 @@ final class HoldRules {
     Account account = withPeriodsOf(hold);
     if (expiryOrder(account).mustWait(hold, null)) {
       return Outcome.Wait.END_IS_NOT_NEXT;
-    } else if (alertsMustWait(account, hold, null)
+    } else if (awaitsTheNextEntry(account, hold, null)
         || (ledger.callAllowance().isSpentBy(account)
             && new WalletCalls(ledger, account)
                 .awaitsTheNextEntry(expiryOrder(account).askToEnd(hold, null)))) {
@@ -185,7 +185,9 @@ final class HoldRules {
     Ask ask = hold.askToGrow(size);
     if (expiryOrder(account).waitsForAHold(hold.position(), ask, ledger.timeMs())) {
       return Outcome.Wait.BEHIND_AN_EXPIRED_HOLD;
-    } else if (new AlertWork(ledger, account).awaitsTheNextEntry(ask, Party.NONE)) {
+    } else if (new AlertWork(ledger, account).awaitsTheNextEntry(ask, Party.NONE)
+        || new PastPeriodWork(ledger, account)
+            .awaitsTheNextEntry(hold.limits(), hold.decidedAtMs())) {
       return Outcome.Wait.ALLOWANCE_IS_SPENT;
     } else if (!prepare(account, ask, proof)) {
       return Outcome.Plain.SHORT;
@@ -216,10 +218,12 @@ final class HoldRules {
                         .anyMatch(own -> rules.standsFor(limitSet.limit(own), limit)));
   }
 
-  private boolean alertsMustWait(Account account, HoldTerms hold, @Nullable Cost work) {
+  private boolean awaitsTheNextEntry(Account account, HoldTerms hold, @Nullable Cost work) {
     var alerts = new AlertWork(ledger, account);
     return alerts.isSpent()
-        && alerts.awaitsTheNextEntry(hold.askToEnd(work), Details.partyOf(hold.details()));
+        && (alerts.awaitsTheNextEntry(hold.askToEnd(work), Details.partyOf(hold.details()))
+            || new PastPeriodWork(ledger, account)
+                .awaitsTheNextEntry(hold.limits(), hold.decidedAtMs()));
   }
 
   private boolean prepare(Account account, Ask ask, Proof proof) {

@@ -35,6 +35,7 @@ public final class LedgerState {
   // Calls and changes each have their own allowance, so that a flood of calls keeps no grant out.
   private final Allowance callAllowance = new Allowance();
   private final Allowance changeAllowance = new Allowance();
+  private final Allowance reviewAllowance = new Allowance();
 
   private Bounds bounds;
   private long timeMs;
@@ -244,11 +245,17 @@ public final class LedgerState {
   public void renewAllowances(boolean inForce) {
     callAllowance.renew(inForce);
     changeAllowance.renew(inForce);
+    reviewAllowance.renew(inForce);
   }
 
   /** For the calls on keys that a wallet counts one by one, or that raise alerts. */
   public Allowance callAllowance() {
     return callAllowance;
+  }
+
+  /** For the reviews of alerts that follow commands which cannot wait. */
+  public Allowance reviewAllowance() {
+    return reviewAllowance;
   }
 
   /** For a workspace's changes and its wallets' events. */

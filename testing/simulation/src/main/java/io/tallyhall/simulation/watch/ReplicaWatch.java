@@ -87,6 +87,7 @@ public final class ReplicaWatch {
     if (hasSmallAllowances) {
       ledger.callAllowance().fitOnly(FEWEST_CALLS);
       ledger.changeAllowance().fitOnly(FEWEST_CHANGES);
+      ledger.reviewAllowance().fitOnly(FEWEST_CHANGES);
     }
   }
 

@@ -1,0 +1,13 @@
+# Rows and scheduled changes grew past the heap
+
+**Found by** a model that tested 0.8.0 on real processes.
+
+**How it showed.** 80,000 users on heaps of 128 MB got 63 more limits each, and their next charges ended all three nodes. 4,000 small workspaces that were scheduled onto a plan of 64 limits ended a node at that instant.
+
+**Cause.** Both were admitted at their first size. A row was checked only when it was made, at 20 bytes a limit, and a change with `from` as a resize. Neither may be refused later.
+
+**Fix.** Both reserve their room when they are admitted. A row reserves by its workspace's limits (`RowSizes`), and a new limit must fit all the rows that it lengthens. A waiting change reserves its new limits, with their wallets and watches. An override is admitted too.
+
+**Cost.** A subject with several limits counts for more, and one with a sliding limit for 580 bytes more. A split passes once over the rows that it moves. With one limit, as many subjects fit as before.
+
+**Tests.** `SubjectMemoryTest`, `WaitingChangesTest`, the crowds of `CallFuzzTest`, and `existing-users-counters-exhaust-the-heap.py` and `scheduled-changes-of-plan-exhaust-the-heap.py` in `testing/fixed-faults/`. [The design](../reserved-memory.md) has the options.

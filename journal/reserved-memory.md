@@ -1,0 +1,28 @@
+# Room for what cannot be refused
+
+Three scripts ended nodes of 0.8.0 with legal calls. Each time something was admitted while it was small, and then grew by calls that are promised never to be refused for the heap. A model weighed these options, mostly by calculation.
+
+## Rows
+
+| Option | Why not |
+|---|---|
+| Refuse the charge that would lengthen a row | Charges of known subjects are never refused for the heap. |
+| Reserve the greatest row | Two counters with the greatest amount, overage and refunds take 80 bytes. A subject with one limit would count 224 bytes, and 1 GiB would hold half a million, where the manual says a million. |
+| Reserve by the limit's size | Records, overrides and refunds pass the size. |
+| **Reserve half of the greatest row** | Chosen. It covers full use with ordinary amounts, and one limit counts what it did. The greatest amounts in every period take twice the budget at most, which is half of the heap. |
+
+The reservation is a second figure beside the use, and peers tell each other both. With one figure, a cluster that 0.8.0 had filled with rate-limited users would have come out of its upgrade far over its budget. It would have refused every hold, split and snapshot, though its heap was half empty. So a node that has reserved more than it has refuses only what reserves more. It needs one last stop, at 3/2 of the budget in real use.
+
+## Subjects' alerts
+
+| Option | Why not |
+|---|---|
+| Only drop at the bound | A nightly job would lose most of its alerts, with a healthy webhook. |
+| Keep an untold mark in each counter, and raise the alerts later | It would neither drop nor slow. But a member's row does not have its subject's name, a counter by the minute is gone in two, and the ids go by the figures at the crossing. |
+| **Bound in apply, and slow the keys that would raise more** | Chosen. Only a webhook that answers within a second slows anything, and only beyond 4 MiB. Commits are never slowed, since their holds could expire, so they have the other half of the bound. |
+
+## What the fuzzer checks
+
+`CostLaws` weighs each range's objects with JOL, against its count. It compares an entry's steps with its commands and the visits that it charged. A `FuzzedCrowd` then admits nothing more, and goes on with calls that cannot be refused. The state must stay within what was counted by then.
+
+A wrong guess: that the wallets' weight would do for a review. A watch takes about 3,000 steps, which is four times what that gave it.
