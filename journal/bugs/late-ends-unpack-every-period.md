@@ -10,4 +10,6 @@
 
 **Cost.** Ends that go round many old periods pack them again and again. That is charged to the allowance.
 
+The same check found that a split workspace's `AdoptionLags`, of up to 42 KB in each range, were not counted. They are now.
+
 **Test.** The crowds of `CallFuzzTest`.

@@ -42,6 +42,7 @@ public record Footprint(
   private static final int TEXT_BYTES = 44;
   static final int LIMIT_BYTES = 248;
   private static final int PAUSE_BYTES = 48;
+  private static final int LAG_BYTES = 168;
   private static final int PEAK_BYTES = 64;
   private static final int SUCCESSOR_BYTES = 256;
   private static final int PERIOD_BYTES = 264;
@@ -129,6 +130,10 @@ public record Footprint(
       bytes += ARRAY_BYTES + change.length;
     }
     return new Footprint(bytes, 0, 0, 0, 0, encoded.size());
+  }
+
+  static Footprint of(AdoptionLags lags) {
+    return ofBytes((long) LAG_BYTES * lags.spans().size());
   }
 
   /** All of a plan's workspaces share the plan itself. */

@@ -134,9 +134,11 @@ public record Transition(
 
   /** Those, and the deleted ones that it resumes. */
   public List<PlanLimit> comingLimits() {
-    return puts.stream()
-        .filter(put -> !(before.find(put.name(), put.spec()) instanceof Limit it && it.live()))
-        .toList();
+    return puts.stream().filter(put -> !isLive(before.find(put.name(), put.spec()))).toList();
+  }
+
+  private static boolean isLive(@Nullable Limit limit) {
+    return limit != null && limit.live();
   }
 
   /** What the PUT of one limit does. */
