@@ -63,6 +63,11 @@ final class LeadersRecords implements KeyRecords {
   }
 
   @Override
+  public long retentionMs() {
+    return store.retentionMs();
+  }
+
+  @Override
   public long forgottenThroughMs(long nowMs) {
     return store.forgottenThroughMs(nowMs);
   }

@@ -21,6 +21,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A purge ends a workspace's keys, though the store still has their records. */
@@ -57,6 +59,37 @@ class PurgedKeysTest {
   @AfterEach
   void replicasAgree() {
     rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPurgeKeepsKeysForARetentionThatWasRaised(boolean beforeThePurge) {
+    long weekMs = 168 * HOUR_MS;
+    rig.retentionMs = beforeThePurge ? weekMs : rig.retentionMs;
+    Decide charge = Decide.charge(SHOP, rig.keyIn(ways - 1), BOTH);
+    var first = (Answer.Allowed) decide(charge);
+    decide(WorkspaceChange.delete(SHOP, true, 1));
+    rig.retentionMs = weekMs;
+    passHours(168);
+    assertThat(decide(charge)).isEqualTo(new Answer.Allowed(first.decidedAtMs(), null, true));
+
+    passHours(28);
+    assertThat(decide(charge).status()).isEqualTo(Status.NO_LIMIT);
+  }
+
+  @Test
+  void anItemisedRefundIsRefusedIfThePurgeWouldTakeItsRowEarly() {
+    PlansTest.put(rig, new WorkspaceEdit(null, null, null, true, null));
+    String key = rig.keyIn(ways - 1);
+    decide(Decide.charge(SHOP, key, BOTH));
+    decide(WorkspaceChange.delete(SHOP, true, 1));
+    passHours(23);
+    // A split workspace may have holds, so its purge takes a day longer.
+    assertThat(decide(Decide.refund(SHOP, key, Amounts.NONE)).status())
+        .isEqualTo(ways == 1 ? Status.TOO_OLD : Status.REFUNDED);
+
+    rig.put("tokens", 100);
+    assertThat(decide(Decide.refund(SHOP, key, Amounts.NONE)).status()).isEqualTo(Status.REFUNDED);
   }
 
   @Test
@@ -116,7 +149,10 @@ class PurgedKeysTest {
     decide(Decide.charge(SHOP, key, Amounts.of("images", 7)));
     decide(WorkspaceChange.delete(SHOP, true, 0));
     passHours(23);
+    // Release 0.8.0 took such a refund, as a leader does that need not keep its row.
+    rig.retentionMs = 0;
     assertThat(decide(Decide.refund(SHOP, key, Amounts.NONE)).status()).isEqualTo(Status.REFUNDED);
+    rig.retentionMs = 24 * HOUR_MS;
     assertThat(feed()).extracting(FeedRow::type).contains(FeedRow.Type.REFUNDED);
     awaitTheEnd();
 

@@ -191,6 +191,10 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   boolean admitsNothing;
 
   long forgottenThroughMs;
+
+  /** A longer one stands for a raise, after which no more is remembered yet. */
+  long retentionMs = Rules.MAX_TTL_MS;
+
   boolean slowDisk;
   boolean aboutToLead;
   long deadlineNanos = Long.MAX_VALUE;
@@ -620,6 +624,11 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   @Override
   public long remembersSinceMs(long nowMs) {
     return nowMs - Rules.MAX_TTL_MS;
+  }
+
+  @Override
+  public long retentionMs() {
+    return retentionMs;
   }
 
   @Override

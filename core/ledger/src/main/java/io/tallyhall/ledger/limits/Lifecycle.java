@@ -69,6 +69,19 @@ public record Lifecycle(Stage stage, long nextStageAtMs, int forgottenLimits) {
     };
   }
 
+  /** The same, unless the retention has been raised since the limits were deleted. */
+  Lifecycle nextIfKeysHaveExpired(LimitSet deleted, Moment now) {
+    long expiredAtMs = deleted.lastSwitchMs() + now.retentionMs() + MARGIN_MS;
+    return stage == Stage.EXPIRING && expiredAtMs > now.timeMs()
+        ? at(stage, expiredAtMs)
+        : next(deleted.limits().size(), now);
+  }
+
+  /** Whether the workspace will be forgotten before then, unless it is put again. */
+  public boolean isForgottenBefore(long timeMs) {
+    return stage == Stage.EXPIRING && nextStageAtMs < timeMs;
+  }
+
   private Lifecycle expiring(Moment now) {
     return at(Stage.EXPIRING, now.timeMs() + now.retentionMs() + MARGIN_MS);
   }

@@ -92,7 +92,10 @@ public record Transition(
     } else if (waiting != null) {
       return edit(rule, before, settings.scheduling(null), waiting.change().edit(), waiting.plan());
     }
-    Lifecycle next = settings.life().next(before.limits().size(), now);
+    Lifecycle next =
+        rule == ChangeRule.FORMAT_9
+            ? settings.life().nextIfKeysHaveExpired(before, now)
+            : settings.life().next(before.limits().size(), now);
     return new Transition(
         rule,
         before,

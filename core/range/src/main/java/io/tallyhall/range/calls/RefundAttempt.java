@@ -44,6 +44,11 @@ final class RefundAttempt extends KeyAttempt {
           Status.TOO_OLD,
           "limits have been put or deleted so often since this key that those which counted it are no longer known");
 
+  private static final Answer ROW_WOULD_BE_PURGED =
+      new Answer.Refused(
+          Status.TOO_OLD,
+          "the workspace is being purged, so this refund's line item would not be kept; end the purge first, by putting the workspace again");
+
   private static final Answer TOO_MANY_REPORTS =
       new Answer.Refused(
           Status.INVALID,
@@ -127,6 +132,8 @@ final class RefundAttempt extends KeyAttempt {
       refuseInLogOrder(Replies.nothingToRefund(original));
     } else if (mayHaveLostRecordsSince(storedMs) || mayStandForALostRecord()) {
       refuseInLogOrder(MAY_BE_LOST);
+    } else if (itsRowWouldBePurged()) {
+      refuseInLogOrder(ROW_WOULD_BE_PURGED);
     } else if (asked == null || !billed.covers(asked)) {
       refuseInLogOrder(
           new Answer.Refused(
@@ -171,6 +178,12 @@ final class RefundAttempt extends KeyAttempt {
     } else {
       refund(account, cost, bills.in(account, term.time().nowMs()), whole);
     }
+  }
+
+  private boolean itsRowWouldBePurged() {
+    long keptUntilMs = term.time().nowMs() + term.node().records().retentionMs();
+    return Details.itemOf(details) != null
+        && limitSet().settings().life().isForgottenBefore(keptUntilMs);
   }
 
   /** A restore stores a logged key under its own time, though the key's refund may be older. */

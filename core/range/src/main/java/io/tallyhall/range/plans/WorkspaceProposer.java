@@ -36,8 +36,6 @@ public final class WorkspaceProposer {
 
   private static final String NO_MEMORY = "plan: a node's memory had no room for its limits";
 
-  private static final long LEAST_RETENTION_MS = 24 * 3_600_000;
-
   private final LeaderTerm term;
   private final Escrow escrow;
 
@@ -84,9 +82,7 @@ public final class WorkspaceProposer {
       Cause cause,
       @Nullable WorkspaceChange request,
       @Nullable Plan plan) {
-    long nowMs = term.time().nowMs();
-    long retentionMs =
-        Math.max(LEAST_RETENTION_MS, nowMs - term.node().records().remembersSinceMs(nowMs));
+    long retentionMs = term.node().records().retentionMs();
     return new WorkspaceCommand(
         home, workspace, cause, request, plan, retentionMs, List.of(), DenialGrounds.NONE);
   }

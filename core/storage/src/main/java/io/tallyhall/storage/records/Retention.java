@@ -60,6 +60,10 @@ final class Retention {
     }
   }
 
+  long lengthMs() {
+    return lengthMs.getAsLong();
+  }
+
   /** The margin allows for a caller whose clock is ahead. */
   long remembersSinceMs(long nowMs) {
     return Math.max(
