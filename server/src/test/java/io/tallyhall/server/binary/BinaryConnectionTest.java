@@ -34,6 +34,7 @@ class BinaryConnectionTest {
   private BinaryConnection connection;
   private DecisionBridge bridge;
   private int timesBehind;
+  private ClusterName cluster = new ClusterName(7, 0);
 
   @BeforeEach
   void greet() {
@@ -52,10 +53,20 @@ class BinaryConnectionTest {
             memory.open(channel),
             bridge,
             null,
-            hello -> hello.answerFrom(ClusterName.NONE, "n1"),
+            hello -> hello.answerFrom(cluster, "n1"),
+            () -> cluster,
             new Tokens(null, () -> 0),
             admitted);
     receive(Unpooled.wrappedBuffer(Hello.of("").toFrame()));
+  }
+
+  @Test
+  void noAnswerLeavesUnderAHelloFromBeforeARestore() {
+    ask();
+    cluster = new ClusterName(7, 1);
+    ask();
+    assertThat(channel.outboundMessages()).as("the hello and the first answer").hasSize(2);
+    assertThat(channel.isOpen()).isFalse();
   }
 
   @Test
