@@ -32,23 +32,25 @@ class Remote:
     def __init__(self, language: str, cluster: Cluster, log: Path) -> None:
         port = "binary" if language == "java" else "http"
         self.log = log
+        self._process = subprocess.Popen(
+            COMMANDS[language],
+            cwd=INSTALLED,
+            env=os.environ
+            | {
+                "NODES": ",".join(node[port] for node in cluster.nodes),
+                "TOKEN": cluster.token,
+                "CA": str(cluster.ca),
+                "NODE_EXTRA_CA_CERTS": str(cluster.ca),
+                "PYTHONPATH": str(INSTALLED / "python"),
+            },
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            encoding="utf-8",
+        )
+        # Another process writes the log, since Node.js dies if its own is on a full disk.
         with log.open("w") as errors:
-            self._process = subprocess.Popen(
-                COMMANDS[language],
-                cwd=INSTALLED,
-                env=os.environ
-                | {
-                    "NODES": ",".join(node[port] for node in cluster.nodes),
-                    "TOKEN": cluster.token,
-                    "CA": str(cluster.ca),
-                    "NODE_EXTRA_CA_CERTS": str(cluster.ca),
-                    "PYTHONPATH": str(INSTALLED / "python"),
-                },
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                stderr=errors,
-                encoding="utf-8",
-            )
+            self._logger = subprocess.Popen(["cat"], stdin=self._process.stderr, stdout=errors)
 
     def __call__(self, step: str, **fields: object) -> Any:
         """Fields that are None are left out."""
@@ -64,7 +66,10 @@ class Remote:
         """Longer writes then fail halfway, as on a full disk."""
         resource.prlimit(self._process.pid, resource.RLIMIT_FSIZE, (size, size))
 
+    def terminate(self) -> None:
+        self._process.terminate()
+        self._process.wait()
+
     def kill(self) -> None:
-        if self._process.returncode is None:
+        with self._process, self._logger:
             self._process.kill()
-            self._process.communicate()

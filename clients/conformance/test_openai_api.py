@@ -95,6 +95,11 @@ def test_it_serves_through_an_outage_and_bills_once(tmp_path: Path) -> None:
             assert is_refused(sdk.with_options(api_key=f"{sdk.api_key}x"), 401)
             with pytest.raises(openai.BadRequestError, match="has no prices"):
                 sdk.chat.completions.create(model="other", messages=MESSAGES)
+            with pytest.raises(openai.RateLimitError):
+                sdk.chat.completions.create(
+                    model="large", messages=MESSAGES, n=128, max_tokens=16_000
+                )
+            assert seller("credit", org="new", micros=7, payment="pay_1")["status"] == "granted"
             serve(10)
             eventually(lambda: money() == (10 * COST, 0))
             assert seller("credit", org=org, micros=7, payment="pay_1")["status"] == "granted"

@@ -2,6 +2,7 @@
 
 import uuid
 from collections.abc import Iterator
+from typing import Any
 
 import pytest
 from cluster import Cluster, eventually
@@ -10,11 +11,17 @@ from remote import COMMANDS, Remote, options_in, table
 
 KINDS = ("input_tokens", "cached_tokens", "output_tokens")
 PER_MILLION = dict(zip(KINDS, (2_000_000, 500_000, 10_000_001), strict=True))
+# What the README's lines for `openai-java` do not read, and what the AI SDK's provider drops.
+UNREAD = {
+    ("java", "openai"): ("empty_usage", "mirrored", "beside", "audio", "responses"),
+    ("typescript", "ai"): ("audio", "responses"),
+}
 CASES = [
     pytest.param(language, sdk, row, id=f"{language}-{sdk}-{row[0]}")
     for language, sdk in [*((each, "openai") for each in COMMANDS), ("typescript", "ai")]
     for row in table("prices.csv")
     if sdk == "openai" or "chat" in row[1]
+    if not any(f"chat {how}" in row[1] for how in UNREAD.get((language, sdk), ()))
 ]
 
 
@@ -28,8 +35,6 @@ def remotes(
 ) -> Iterator[dict[str, Remote]]:
     logs = tmp_path_factory.mktemp("prices")
     started = {language: Remote(language, cluster, logs / language) for language in COMMANDS}
-    for remote in started.values():
-        remote("client", client="c", timeout_ms=60_000)
     yield started
     for remote in started.values():
         remote.kill()
@@ -47,6 +52,7 @@ class Steps:
         self._remote, self._sdk, self._cluster, self._model = remote, sdk, cluster, model
         self._id = uuid.uuid4().hex
         self._streams: list[tuple[str, str]] = []
+        remote("client", client=self._id, timeout_ms=60_000)
         for meter in (*KINDS, "money"):
             cluster.put(self._id, meter, 1_000, "lifetime", meter)
 
@@ -57,7 +63,7 @@ class Steps:
                 options = options_in(rest)
                 opened = remote(
                     "open",
-                    client="c",
+                    client=self._id,
                     scope=scope,
                     workspace=scope,
                     amounts=amounts(reserved),
@@ -67,14 +73,28 @@ class Steps:
                     grow_by={"output_tokens": int(options["grow"])} if "grow" in options else None,
                 )
                 assert opened["result"] == result
+                self._key = {"workspace": scope, "key": opened.get("key")}
+            case ["close"]:
+                assert remote("close", client=self._id) == []
+            case ["reported", counted]:
+                wanted = amounts(counted).items()
+                eventually(lambda: wanted <= self._lookup().get("reported", {}).items())
+            case ["commit"]:
+                ending = {"amounts": dict.fromkeys((*KINDS, "money"), 0), "final": True}
+                ended = self._cluster.ask("POST", "/v1/report", self._key | ending)
+                assert ended["status"] == "committed"
+            case ["call", prompt]:
+                assert remote("call", scope=scope, prompt="word" * int(prompt)) == "ok"
+            case ["used", counted, *result]:
+                usage = [*amounts(counted).values()]
+                assert [remote("used", scope=scope, usage=usage)] == (result or ["ok"])
             case ["use" | "estimate" | "set" as how, counted, *result]:
                 assert [remote(how, scope=scope, amounts=amounts(counted))] == (result or ["ok"])
             case ["money"]:
                 assert remote("use", scope=scope, amounts={"money": 1}) == "error"
-            case ["stopped", counted]:
-                eventually(
-                    lambda: remote("estimate", scope=scope, amounts=amounts(counted)) == "reported"
-                )
+            case ["stopped", counted, *why]:
+                stop, totals = (why or ["reported"])[0], amounts(counted)
+                eventually(lambda: remote("estimate", scope=scope, amounts=totals) == stop)
             case ["held", money]:
                 eventually(lambda: self._cluster.usage(scope)["money"]["held"] == int(money))
             case ["end" | "fail" as how]:
@@ -85,7 +105,7 @@ class Steps:
                 assert remote("chat", scope=scope, stream=stream, sdk=self._sdk, **call) == "ok"
             case ["read", "all", result]:
                 stream, how = self._streams.pop()
-                self._model.may_break.add(stream)
+                self._model.may_go_on.add(stream)
                 assert remote("read", stream=stream, count=1_000) == result
                 eventually(lambda: stream + how in self._model.hung_up)
             case ["read", count]:
@@ -96,6 +116,9 @@ class Steps:
                 eventually(lambda: stream + how in self._model.hung_up)
             case _:
                 pytest.fail(f"no step is called {words}")
+
+    def _lookup(self) -> Any:
+        return self._cluster.ask("POST", "/v1/lookup", self._key)
 
     def billed(self) -> str:
         eventually(lambda: not any(it["held"] for it in self._cluster.usage(self._id).values()))
@@ -117,3 +140,4 @@ def test_the_table(
     for step in row[1].split("; "):
         steps.take(step.split())
     assert steps.billed() == row[2]
+    steps.take(["close"])

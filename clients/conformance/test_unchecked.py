@@ -1,5 +1,6 @@
 """Every client keeps serving through an outage, and bills once. unchecked.csv has the cases."""
 
+import hashlib
 import json
 import os
 import uuid
@@ -14,6 +15,7 @@ from cluster import Cluster, eventually
 from remote import COMMANDS, Remote, options_in, table
 
 ROWS = table("unchecked.csv")
+OTHERS = {"elsewhere": "-other", "unlimited": "-unlimited"}
 
 
 class Case:
@@ -65,24 +67,40 @@ class Case:
                 options, scope = options_in(rest), uuid.uuid4().hex
                 opened = own(
                     "open",
-                    **call | ({"workspace": f"{self._id}-other"} if "elsewhere" in options else {}),
+                    **call
+                    | {"workspace": self._id + "".join(OTHERS.get(it, "") for it in options)},
                     scope=scope,
                     amounts={"tokens": int(amount)},
                     plain="plain" in options,
                     after_ms=None if "closed" in options else 200 if is_frozen else 60_000,
                     ttl_ms=5_000 if "brief" in options else 600_000,
                     key=options.get("key"),
+                    grow_by={"tokens": int(amount)} if "grows" in options else None,
                     subject=options.get("subject"),
-                    labels=self._labels,
+                    labels={"note": "x" * 65} if "long" in options else self._labels,
                 )
-                # A reserve that never left is `busy`.
-                assert opened["result"].replace("busy", "unknown") == result
+                # A reserve that never left is `busy`, and Java throws what others call `invalid`.
+                assert (
+                    opened["result"].replace("busy", "unknown").replace("invalid", "error")
+                    == result
+                )
                 if "key" in opened:
+                    self._planted += "unlimited" in options
                     self._open.append(scope)
                     self._last = {"key": opened["key"], "amounts": {"tokens": int(amount)}}
             case ["use", amount, *result]:
                 used = own("use", scope=self._open[-1], amounts={"tokens": int(amount)})
                 assert used == ("busy" if result else "ok")
+            case ["set", amount]:
+                assert own("set", scope=self._open[-1], amounts={"tokens": int(amount)}) == "ok"
+            case ["squat", amount]:
+                key = "record:" + hashlib.sha256(self._last["key"].encode()).hexdigest()
+                charge = {"workspace": self._workspace, "amounts": {"tokens": int(amount)}}
+                assert ask("POST", "/v1/charge", charge | {"key": key})["key"] == key
+            case ["close", "named"]:
+                assert own("close", client=self._id) == [f"{self._id}-other"]
+            case ["denied"]:
+                eventually(lambda: self._hold()[0] == "denied")
             case ["end" | "fail" as how]:
                 assert own(how, scope=self._open.pop()) == "ok"
             case ["charge", amount, status, *rest]:
@@ -131,11 +149,12 @@ class Case:
         return found.get("decision"), found.get("hold")
 
     def _plant(self, kind: str) -> None:
-        began = datetime.now(UTC) - timedelta(days=3)
-        bill = {"workspace": self._workspace, "key": "old", "amounts": {"tokens": 1}}
+        began = datetime.now(UTC) - timedelta(days=3 * (kind == "old"))
+        amounts = {"tokens": 1} | ({"images": 1} if kind == "partial" else {})
+        bill = {"workspace": self._workspace, "key": "old", "amounts": amounts}
         text = json.dumps(bill | {"began_at": began.isoformat(), "unchecked": True})
         draft = self._folder / "planted"
-        draft.write_text(text if kind == "old" else text[:-9])
+        draft.write_text(text[:-9] if kind == "junk" else text)
         os.utime(draft, (0, 0))
         draft.rename(draft.with_suffix(".json"))
         self._planted += 1

@@ -8,7 +8,7 @@ import { Client, ModelCall, meterOpenAi, PriceList } from "tallyhall";
 
 const { TALLYHALL_URL, TALLYHALL_TOKEN: token, SECRET, PORT = 8080, SPOOL = "bills" } = process.env;
 const CODES = { ok: 200, granted: 200, denied: 429, busy: 503, moving: 503, unknown: 503 };
-const DOLLAR = 1_000_000;
+const [DOLLAR, MAX_TOKENS] = [1_000_000, 4_096];
 const MODELS = {
   small: { input_tokens: 150_000, cached_tokens: 75_000, output_tokens: 600_000 },
   large: { input_tokens: 2 * DOLLAR, cached_tokens: DOLLAR / 2, output_tokens: 8 * DOLLAR },
@@ -43,12 +43,17 @@ const events = () =>
 function chat(body, [org, subject, member]) {
   const [prices, growBy] = [priceList.of(body.model), { output_tokens: 500 }];
   const options = { subject, member, prices, growBy, uncheckedAfterMs: 1_000 };
-  const amounts = { input_tokens: JSON.stringify(body).length >> 2, ...growBy };
+  // A whole reply cannot be cut off, so it reserves all that it may write.
+  const most = body.max_completion_tokens ?? body.max_tokens ?? MAX_TOKENS;
+  const bound = body.stream || { [body.max_tokens ? "max_tokens" : "max_completion_tokens"]: most };
+  const output_tokens = body.stream ? growBy.output_tokens : (body.n ?? 1) * most;
+  const amounts = { input_tokens: JSON.stringify(body).length >> 2, output_tokens };
+  const prompt = [body.messages, body.tools, body.functions, body.response_format];
   return tallyhall.withStreamReservation(org, amounts, options, async (hold) => {
     const stream_options = body.stream ? { include_usage: true } : undefined;
-    const reply = await completions.create({ ...body, stream_options });
-    if (body.stream) return meterOpenAi(hold, reply, body.messages);
-    new ModelCall(hold, body.messages).openai(reply);
+    const reply = await completions.create({ ...body, ...bound, stream_options });
+    if (body.stream) return meterOpenAi(hold, reply, prompt);
+    new ModelCall(hold, prompt).openai(reply);
     return reply;
   });
 }
@@ -61,7 +66,13 @@ const forCustomers = {
 };
 const forSeller = {
   "POST /admin/keys": ({ org, team, name }) => ({ key: keyFor(`${org}.${team}.${name}`) }),
-  "POST /admin/credit": (it) => tallyhall.grant(it.org, "money", it.micros, it.payment, "never"),
+  "POST /admin/credit": async ({ org, micros, payment }) => {
+    const grant = () => tallyhall.grant(org, "money", micros, payment, "never");
+    const first = await grant();
+    // The default plan makes an organisation only at its first call.
+    if (first.status !== "not_found") return first;
+    return tallyhall.putWorkspace(org, { plan: "free" }).then(grant);
+  },
   "POST /admin/invoice": (it) => tallyhall.invoice(it.org, new Date(it.from), new Date(it.before)),
 };
 

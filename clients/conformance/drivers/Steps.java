@@ -27,6 +27,7 @@ final class Steps {
   private static final Map<String, TallyhallClient> CLIENTS = new HashMap<>();
   private static final Map<String, Scope> SCOPES = new HashMap<>();
 
+  private static final Map<String, ModelCall> CALLS = new HashMap<>();
   private static final Map<String, Reply> REPLIES = new HashMap<>();
 
   private static final InMemorySpanExporter SPANS = InMemorySpanExporter.create();
@@ -62,6 +63,20 @@ final class Steps {
       case "chat" -> {
         Stream<?> stream = chat(scope.hold, fields);
         REPLIES.put(fields.path("stream").asText(), new Reply(stream, stream.iterator()));
+      }
+      case "call" -> CALLS.put(scope.hold.key(), new ModelCall(scope.hold, fields.path("prompt").asText()));
+      case "heard" -> CALLS.get(scope.hold.key()).heard(fields.path("text").asText());
+      case "used" -> {
+        JsonNode usage = fields.path("usage");
+        CALLS.get(scope.hold.key()).used(usage.get(0).asLong(), usage.get(1).asLong(), usage.get(2).asLong());
+      }
+      case "close" -> {
+        try {
+          client.close();
+          return List.of();
+        } catch (UnbilledException e) {
+          return e.bills().stream().map(Request.Decide::workspace).toList();
+        }
       }
       case "hang_up" -> REPLIES.get(fields.path("stream").asText()).stream.close();
       case "read" -> {
@@ -120,6 +135,7 @@ final class Steps {
     ScopeTerms terms =
         ScopeTerms.of(fields.path("workspace").asText(), amounts(fields.path("amounts")))
             .withTtl(Duration.ofMillis(fields.path("ttl_ms").asLong(60_000)))
+            .growingBy(amounts(fields.path("grow_by")))
             .by(party(fields))
             .labelled(Labels.of(labels));
     if (fields.has("key")) {
@@ -130,7 +146,7 @@ final class Steps {
     }
     if (fields.has("model")) {
       var prices = new PriceList("money", "v1", Map.of("large", amounts(fields.path("per_million"))));
-      terms = terms.priced(prices.of(fields.path("model").asText())).growingBy(amounts(fields.path("grow_by")));
+      terms = terms.priced(prices.of(fields.path("model").asText()));
     }
     var began = new CompletableFuture<Reservation>();
     var work = new CompletableFuture<String>();
@@ -162,7 +178,11 @@ final class Steps {
     var response = openai.chat().completions().createStreaming(params);
     var call = new ModelCall(hold, prompt);
     return hold.until(response.stream().onClose(response::close).peek(chunk -> {
-      chunk.choices().forEach(choice -> choice.delta().content().ifPresent(call::heard));
+      for (var choice : chunk.choices()) {
+        choice.delta().content().ifPresent(call::heard);
+        choice.delta().toolCalls().orElse(List.of())
+            .forEach(tool -> tool.function().flatMap(it -> it.arguments()).ifPresent(call::heard));
+      }
       chunk.usage().ifPresent(usage -> call.used(usage.promptTokens(),
           usage.promptTokensDetails().flatMap(it -> it.cachedTokens()).orElse(0L), usage.completionTokens()));
     }));

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { context, SpanKind, SpanStatusCode } from "@opentelemetry/api";
 import { AsyncLocalStorageContextManager } from "@opentelemetry/context-async-hooks";
 import { BasicTracerProvider } from "@opentelemetry/sdk-trace-base";
-import { Client, meterAiSdk, meterOpenAi, PriceList, RefusedError } from "tallyhall";
+import { Client, ModelCall, meterAiSdk, meterOpenAi, PriceList, RefusedError } from "tallyhall";
 
 const FAILURE = new Error("the work failed");
 const [clients, scopes, streams] = [new Map(), new Map(), new Map()];
@@ -65,9 +65,13 @@ async function chat(hold, { sdk, url: baseURL, model, prompt }) {
   const messages = [{ role: "user", content: prompt }];
   if (sdk === "openai") {
     const { OpenAI } = await import("openai");
-    const { completions } = new OpenAI({ baseURL, apiKey: "none" }).chat;
+    const { chat, responses } = new OpenAI({ baseURL, apiKey: "none" });
     const options = { stream: true, stream_options: { include_usage: true } };
-    return meterOpenAi(hold, await completions.create({ model, messages, ...options }), messages);
+    const reply =
+      model === "responses"
+        ? responses.create({ model, input: messages, stream: true })
+        : chat.completions.create({ model, messages, ...options });
+    return meterOpenAi(hold, await reply, messages);
   }
   const { streamText, wrapLanguageModel } = await import("ai");
   const { createOpenAICompatible } = await import("@ai-sdk/openai-compatible");
@@ -126,6 +130,14 @@ async function take(fields) {
     chat: async () => void streams.set(fields.stream, (await chat(scope.hold, fields)).getReader()),
     read: () => read(streams.get(fields.stream), fields.count),
     hang_up: () => streams.get(fields.stream).cancel(),
+    call: () => void Object.assign(scope, { call: new ModelCall(scope.hold, fields.prompt) }),
+    heard: () => scope.call.heard(fields.text),
+    used: () => scope.call.used(...fields.usage),
+    close: () =>
+      client.close().then(
+        () => [],
+        (error) => error.bills.map((it) => it.workspace),
+      ),
     end: () => scope.end() ?? scope.ended,
     fail: () => scope.fail(FAILURE) ?? scope.ended,
     charge: async () => (await client.charge(workspace, amounts, { subject })).status,

@@ -13,12 +13,13 @@ import httpx
 from opentelemetry.sdk.trace import TracerProvider
 from opentelemetry.sdk.trace.export import SimpleSpanProcessor
 from opentelemetry.sdk.trace.export.in_memory_span_exporter import InMemorySpanExporter
-from tallyhall import AsyncClient, Client, ModelCall, PriceList, Refused, Unchecked
+from tallyhall import AsyncClient, Client, ModelCall, PriceList, Refused, Unbilled, Unchecked
 
 IS_ASYNC = sys.argv[1:] == ["async"]
 clients: dict[str, Any] = {}
 scopes: dict[str, tuple[Any, AsyncExitStack]] = {}
 streams: dict[str, Any] = {}
+calls: dict[str, ModelCall] = {}
 exporter, provider = InMemorySpanExporter(), TracerProvider()
 provider.add_span_processor(SimpleSpanProcessor(exporter))
 tracer = provider.get_tracer("test")
@@ -45,7 +46,7 @@ def connect(fields: Any) -> object:
 
 
 async def open_scope(client: Any, fields: Any) -> object:
-    options = {name: fields.get(name) for name in ("key", "subject", "labels")}
+    options = {name: fields.get(name) for name in ("key", "subject", "labels", "grow_by")}
     options["unchecked_after"] = fields["after_ms"] / 1000 if "after_ms" in fields else None
     options["ttl"] = fields.get("ttl_ms", 60_000) / 1000
     stack = AsyncExitStack()
@@ -54,7 +55,7 @@ async def open_scope(client: Any, fields: Any) -> object:
     try:
         if "model" in fields:
             prices = PriceList("money", "v1", {"large": fields["per_million"]})
-            options |= {"prices": prices.of(fields["model"]), "grow_by": fields.get("grow_by")}
+            options["prices"] = prices.of(fields["model"])
         hold = await finish(enter(reservation(fields["workspace"], fields["amounts"], **options)))
     except Refused as refused:
         return {"result": refused.answer.status}
@@ -72,9 +73,11 @@ async def chat(hold: Any, fields: Any) -> object:
     )
     messages = [{"role": "user", "content": fields["prompt"]}]
     options = {"stream": True, "stream_options": {"include_usage": True}}
-    stream = await finish(
-        sdk.chat.completions.create(model=fields["model"], messages=messages, **options)
-    )
+    if fields["model"] == "responses":
+        reply = sdk.responses.create(model="responses", input=messages, stream=True)
+    else:
+        reply = sdk.chat.completions.create(model=fields["model"], messages=messages, **options)
+    stream = await finish(reply)
     return hold.until(stream, ModelCall(hold, messages).openai)
 
 
@@ -139,6 +142,12 @@ async def take_in_scope(hold: Any, stack: AsyncExitStack, fields: Any) -> object
             getattr(hold, how)(fields["amounts"])
         case "chat":
             streams[fields["stream"]] = await chat(hold, fields)
+        case "call":
+            calls[fields["scope"]] = ModelCall(hold, fields["prompt"])
+        case "heard":
+            calls[fields["scope"]].heard(fields["text"])
+        case "used":
+            calls[fields["scope"]].used(*fields["usage"])
         case "end":
             await stack.aclose()
         case "fail":
@@ -171,6 +180,12 @@ async def take(fields: Any) -> object:
                 return refused.answer.status
             except ValueError:
                 return "error"
+        case "close", caller:
+            try:
+                await finish(caller.aclose() if IS_ASYNC else caller.close())
+            except Unbilled as unbilled:
+                return [bill.workspace for bill in unbilled.bills]
+            return []
         case "charge", caller:
             answer = caller.charge(workspace, fields["amounts"], subject=fields.get("subject"))
         case "suspend", caller:

@@ -148,9 +148,9 @@ export class Client extends Calls {
     ) {
       await new Promise((resolve) => setTimeout(resolve, 5));
     }
-    await Promise.all(scopes.map((scope) => scope.settle(true)));
-    await this.#spool?.close(GRACE_MS);
-    const bills = scopes.flatMap((scope) => scope.unbilled);
+    await Promise.all(scopes.map((scope) => scope.makeLastBill()));
+    const unstored = (await this.#spool?.close(GRACE_MS)) ?? [];
+    const bills = [...scopes.flatMap((scope) => scope.unbilled), ...unstored];
     if (bills.length > 0) {
       throw new UnbilledError(bills);
     }

@@ -12,6 +12,13 @@ export const REFUSALS = new Set([
   "forbidden",
 ]);
 
+/** For each `unknown` of a call in doubt, the refusal of a later attempt. */
+export const laterRefusals = new WeakMap<AnyAnswer, AnyAnswer>();
+
+export function refusalBehind(answer: AnyAnswer): AnyAnswer | undefined {
+  return answer.cause ?? laterRefusals.get(answer);
+}
+
 /** True if the answer also binds a late attempt. `clients/conformance/doubts.csv` has each. */
 export function resolvesDoubt({ status }: AnyAnswer, call: Call): boolean {
   const conflictBinds = isDecision(call) && call.op !== "refund";

@@ -3,13 +3,14 @@
  * bills may be settled by anybody, at any time and in any order. Together they bill the highest
  * totals once.
  */
-import { beyond, checkedAmounts } from "./amounts.js";
-import type { Amounts } from "./answers.js";
+import { amountOf, beyond, checkedAmounts } from "./amounts.js";
+import type { Amounts, Rejected } from "./answers.js";
 import { Calls } from "./calls.js";
 import type { Resender } from "./resender.js";
 import type { Settled } from "./reservation.js";
 import { type Details, detailsOf } from "./scope-log.js";
 import { KEY_MS, recordKey } from "./tally.js";
+import { sumOf } from "./unbilled.js";
 
 export interface KeptBill extends Details {
   workspace: string;
@@ -32,12 +33,36 @@ export async function settleKept(
   } catch (problem) {
     return { status: "invalid", message: `this is not a bill from a spool: ${problem}`, key: "" };
   }
+  return settle(callsFor(resender, bill, hasNoCaller), bill);
+}
+
+export function workspaceIn(text: string): string {
+  try {
+    return `${JSON.parse(text).workspace}`;
+  } catch {
+    return "";
+  }
+}
+
+/** A meter without a limit keeps the bill refused, but holds up no other. */
+async function settle(calls: Calls, bill: KeptBill): Promise<Settled> {
+  const answer = await settleAll(calls, bill);
+  const { meter } = answer as Rejected;
+  const amounts = meter && amountOf(bill.amounts, meter) > 0 && { ...bill.amounts, [meter]: 0 };
+  if (amounts && sumOf(amounts) > 0) {
+    await settle(calls, { ...bill, amounts });
+  }
+  return answer;
+}
+
+async function settleAll(calls: Calls, bill: KeptBill): Promise<Settled> {
   const { workspace, key, amounts } = bill;
-  const calls = callsFor(resender, bill, hasNoCaller);
   if (bill.unchecked) {
     // Its reserve may have made a hold, or may still be on its way.
     const answer = await calls.release(workspace, key);
-    return answer.status === "released" ? record(calls, bill) : answer;
+    if (answer.status !== "conflict") {
+      return answer.status === "released" ? record(calls, bill) : answer;
+    }
   }
   const answer = await calls.report(
     workspace,
@@ -59,14 +84,15 @@ async function record(calls: Calls, bill: KeptBill): Promise<Settled> {
     }
     key = await recordKey(key);
     const answer = await calls.record(bill.workspace, rest, { ...detailsOf(bill), key });
-    if (answer.status !== "mismatch") {
+    if (!["mismatch", "voided"].includes(answer.status)) {
       return answer;
     }
     const found = await calls.lookup(bill.workspace, key);
     if (found.status !== "found") {
       return found;
     }
-    amounts = beyond(rest, found.amounts);
+    // Only a record has billed this scope's work. Any other call has merely taken the key.
+    amounts = beyond(rest, found.committed && !found.hold ? found.amounts : {});
   }
 }
 

@@ -34,7 +34,7 @@ export function keptOpen<T>(
         await end(true);
         reader.close();
       } else {
-        each?.(value as T);
+        await each?.(value as T);
         reader.enqueue(value as T);
       }
     } catch (failure) {

@@ -1,5 +1,6 @@
 import type {
   Amounts,
+  Check,
   Decision,
   Extension,
   Recording,
@@ -18,7 +19,7 @@ export class RefusedError extends Error {
 
   constructor(
     problem: string,
-    readonly answer: Decision | Extension | Settled,
+    readonly answer: Decision | Check | Extension | Settled,
   ) {
     super(`${problem}: ${JSON.stringify(answer)}`);
   }

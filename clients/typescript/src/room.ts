@@ -1,4 +1,4 @@
-import { amountOf, highest } from "./amounts.js";
+import { amountOf, exceeds, highest } from "./amounts.js";
 import type { Amounts } from "./answers.js";
 import { type Prices, priced } from "./prices.js";
 
@@ -18,13 +18,14 @@ export class Room {
   }
 
   isShort(): boolean {
-    return this.#steps.some(([meter]) => this.#left(meter) < 0);
+    return this.#steps.length > 0 && exceeds(this.need, this.size);
   }
 
   /** Half a step early. After a refusal, only once more, when the room has run out. */
   wanted(): Amounts | undefined {
-    const due = this.#steps.filter(([meter, step]) => 2 * this.#left(meter) < step);
-    if (due.length === 0 || this.growth || (this.#wasRefused && !this.isShort())) {
+    const early = this.#wasRefused ? 0 : 1;
+    const due = this.#steps.filter(([meter, step]) => 2 * this.#left(meter) < early * step);
+    if (this.growth || (due.length === 0 && !this.isShort())) {
       return undefined;
     }
     const sizes = due.map(([meter, step]) => [meter, amountOf(this.need, meter) + step]);

@@ -1,8 +1,10 @@
 import { amountOf, beyond, checkedAmounts, exceeds, highest } from "./amounts.js";
-import type { Amounts, Decision, Extension, Rejected, Usage } from "./answers.js";
+import type { Amounts, Check, Decision, Extension, Rejected, Usage } from "./answers.js";
 import { Calls } from "./calls.js";
+import { refusalBehind } from "./doubt.js";
 import type { KeptBill } from "./kept-bill.js";
 import { keptOpen, type Source } from "./kept-open.js";
+import { problemWith } from "./names.js";
 import type { ReserveOptions } from "./options.js";
 import type { Prices } from "./prices.js";
 import { type AnyAnswer, isBilled, isUndecided, undecided } from "./replies.js";
@@ -14,7 +16,7 @@ import { Room } from "./room.js";
 import { unlessAborted, unrefTimer } from "./runtime.js";
 import { detailsOf, ScopeLog } from "./scope-log.js";
 import type { Spool } from "./spool.js";
-import { recordKey, Tally, wasReleased, withoutMeter } from "./tally.js";
+import { type CallShare, recordKey, Tally, wasReleased, withoutMeter } from "./tally.js";
 import { type Bill, logUnbilled, sumOf, unsettled } from "./unbilled.js";
 
 /**
@@ -35,6 +37,7 @@ const GUARD_MS = 200;
 const SPOOLED_BILL_MS = 1_000;
 
 const GROWTH_MS = 10_000;
+const LATE_REFUSAL_MS = 10_000;
 
 /** The work may start unchecked after that wait. */
 export interface Fallback {
@@ -76,6 +79,7 @@ export class Scope implements Reservation {
   #idleAt = 0;
   /** When the newest running report or extension left, until it ends. */
   #askedAt?: number;
+  #asked: Amounts = {};
   /** Whether the last look would have extended the hold, but for that call. */
   #owesExtension = false;
 
@@ -122,7 +126,11 @@ export class Scope implements Reservation {
   }
 
   get totals(): Amounts {
-    return { ...this.#tally.totals };
+    return { ...this.#tally.exact };
+  }
+
+  get hasEnded(): boolean {
+    return this.#tally.hasEnded;
   }
 
   get estimated(): Amounts {
@@ -133,7 +141,7 @@ export class Scope implements Reservation {
     if (!Number.isSafeInteger(amount) || amount < 0) {
       throw new RangeError(`amount must be a whole number from 0, not ${amount}`);
     }
-    this.#tally.count({ [meter]: amountOf(this.#tally.totals, meter) + amount }, true);
+    this.#tally.count({ [meter]: amountOf(this.#tally.exact, meter) + amount }, true);
     this.#goOn();
   }
 
@@ -145,6 +153,31 @@ export class Scope implements Reservation {
   set(totals: Amounts): void {
     this.#tally.count(checkedAmounts("totals", totals));
     this.#stillWorking();
+    this.#countAgainstCap();
+  }
+
+  revise(old: CallShare, next: CallShare, makesRoom: boolean): void {
+    this.#tally.revise(old, next);
+    this.#stillWorking();
+    if (makesRoom) {
+      this.#makeRoom();
+    } else {
+      this.#countAgainstCap();
+    }
+  }
+
+  /** Resolves once there is room for all the work so far. */
+  async room(): Promise<void> {
+    this.#makeRoom();
+    await this.#awaitGrowth();
+  }
+
+  async #awaitGrowth(): Promise<void> {
+    this.#stillWorking();
+    while (this.#room.growth && this.#room.isShort()) {
+      await this.#room.growth;
+    }
+    this.signal.throwIfAborted();
   }
 
   until<T>(stream: Source<T>, each?: (chunk: T) => unknown): ReadableStream<T> {
@@ -165,15 +198,8 @@ export class Scope implements Reservation {
     if (this.#tally.hasEnded) {
       throw new Error("the reservation is already settled");
     }
-    const room = async () => {
-      this.#stillWorking();
-      while (this.#room.growth && this.#room.isShort()) {
-        await this.#room.growth;
-      }
-      this.signal.throwIfAborted();
-    };
     this.#hasStreams = true;
-    return keptOpen(stream, each, { signal: this.signal, room, end });
+    return keptOpen(stream, each, { signal: this.signal, room: () => this.#awaitGrowth(), end });
   }
 
   #goOn(): void {
@@ -187,6 +213,7 @@ export class Scope implements Reservation {
     const room = this.#room;
     room.need = this.#tally.estimated();
     if (this.signal.aborted || this.#tally.hasEnded) {
+      this.#countAgainstCap();
       return;
     }
     const wanted = !this.unchecked && room.wanted();
@@ -200,7 +227,16 @@ export class Scope implements Reservation {
         this.#stop.abort(
           new RefusedError("the work must stop", { ...undecided("busy", why), key: this.key }),
         );
+        this.#countAgainstCap();
       }
+    }
+  }
+
+  /** Work that is done counts against the cap even if it must not be stopped. */
+  #countAgainstCap(): void {
+    if (this.unchecked && !this.#tally.hasEnded) {
+      this.#room.size = highest(this.#room.size, this.#tally.estimated());
+      this.#fallback?.spool.allowance.raiseTo(this.key, this.#room.size);
     }
   }
 
@@ -212,18 +248,32 @@ export class Scope implements Reservation {
     return spool.allowance.take(this.key, beyond(size, this.#room.size));
   }
 
+  async #askForRoom(hold: Amounts, withinMs: number): Promise<Settled | Check> {
+    const [{ workspace, details }, totals] = [this.#log, this.#tally.beginReport()];
+    const calls = this.#calls(withinMs);
+    const answer = await calls.report(workspace, this.key, totals, { ttlMs: this.#ttlMs, hold });
+    if (answer.status !== "reported" || answer.hold === "open" || this.#tally.hasEnded) {
+      return answer;
+    }
+    // Nothing is held any more, and that report is billed. The limits still say if more fits.
+    const { subject, member } = details;
+    return calls.check(workspace, beyond(hold, totals), { subject, member });
+  }
+
   async #grow(hold: Amounts): Promise<void> {
-    const tally = this.#tally;
-    tally.sent = tally.totals;
-    const calls = this.#calls(Math.min(this.#fallback?.waitMs ?? GROWTH_MS, GROWTH_MS));
-    const answer = await calls.report(this.#log.workspace, this.key, tally.totals, {
-      ttlMs: this.#ttlMs,
-      hold,
-    });
-    const hasGrown =
+    const [tally, deadline] = [this.#tally, performance.now() + GROWTH_MS];
+    const waitMs = Math.min(this.#fallback?.waitMs ?? GROWTH_MS, GROWTH_MS);
+    const isAway = () => isUndecided(answer) && !tally.hasEnded;
+    const hasRoom = () =>
       answer.status === "reported"
         ? answer.grown
-        : isUndecided(answer) && !tally.hasEnded && this.#takesFromCap(hold);
+        : answer.status === "allowed" || (isAway() && this.#takesFromCap(hold));
+    let answer = await this.#askForRoom(hold, waitMs);
+    let hasGrown = hasRoom();
+    if (!hasGrown && isAway() && waitMs < GROWTH_MS && performance.now() < deadline) {
+      answer = await this.#askForRoom(hold, deadline - performance.now());
+      hasGrown = hasRoom();
+    }
     if (!hasGrown && this.#room.isShort() && !tally.hasEnded) {
       this.#stop.abort(new RefusedError("the work must stop, since its hold cannot grow", answer));
     }
@@ -271,6 +321,31 @@ export class Scope implements Reservation {
     return result;
   }
 
+  /** For a client that closes. Estimates stay on the open hold, which bills them if it expires. */
+  async makeLastBill(): Promise<unknown> {
+    const [tally, spool] = [this.#tally, this.#fallback?.spool];
+    if (this.#isAbandoned || !tally.pledge()) {
+      return this.settle(true);
+    }
+    const totals = tally.beginReport();
+    const answer = this.unchecked
+      ? undecided("unknown", "the spool did not take it")
+      : await this.#report(totals, this.#calls(spool && SPOOLED_BILL_MS));
+    if (tally.hasEnded || !(isBilled(answer) || isUndecided(answer))) {
+      return this.settle(true);
+    }
+    if (isUndecided(answer) && !(await this.#keepRunning(totals)) && sumOf(totals) > 0) {
+      this.#gaveUpOn(this.#billFor(totals), answer);
+    }
+    return undefined;
+  }
+
+  /** No usage can come any more. */
+  settleAtExit(): Promise<boolean> {
+    this.#tally.adopt(true);
+    return this.settle(true);
+  }
+
   /** Ends the hold and bills all that is counted. False if an answer did not come in time. */
   async settle(isLastTry = false): Promise<boolean> {
     const tally = this.#tally;
@@ -284,7 +359,7 @@ export class Scope implements Reservation {
       followingUp.delete(this);
       tally.covered = isOpen(answer) ? undefined : tally.totals;
     }
-    tally.adoptEstimates();
+    tally.adopt(this.#isAbandoned);
     for (const counted = tally.totals; tally.isDue(counted); ) {
       if (this.#fallback && tally.bill(tally.nextTotals()).call === "report") {
         await this.#billOrSpool(this.#fallback.spool);
@@ -307,29 +382,36 @@ export class Scope implements Reservation {
 
   /** Logs all that is counted and not known to be billed. */
   giveUp(why: string): void {
-    this.#tally.adoptEstimates();
-    for (const { call, key } of this.#tally.due()) {
+    const tally = this.#tally;
+    tally.adopt(true);
+    for (const { call, key } of tally.due()) {
       if (this.#fallback && call === "report") {
-        void this.#leaveToSpool(this.#fallback.spool, this.#tally.totals);
-      } else {
+        void this.#leaveToSpool(this.#fallback.spool, tally.totals);
+      } else if (tally.hasEnded || !tally.isPledged || !tally.isSafe(tally.totals)) {
         this.#conclude(this.#tally.nextTotals(), { ...undecided("unknown", why), key });
       }
     }
   }
 
   async #startUnchecked(reserved: AnyAnswer): Promise<boolean> {
-    // With a cause it was most likely just refused, as for a wrong token.
-    if (!isUndecided(reserved) || (reserved as AnyAnswer).cause) {
+    const [spool, { workspace, reserved: amounts, details }] = [this.#fallback?.spool, this.#log];
+    if (!spool || !isUndecided(reserved) || refusalBehind(reserved)) {
       return false;
     }
-    const { spool } = this.#fallback ?? {};
-    if (!spool || spool.denials.isClosed(this.#log.workspace, this.#log.details)) {
+    const message = problemWith(workspace, amounts, { ...this.#options, ...details });
+    if (message) {
+      throw new RefusedError("nothing was reserved", { status: "invalid", message, key: this.key });
+    }
+    if (spool.denials.isClosed(workspace, details)) {
       return false;
     }
     this.#recordKey = await recordKey(this.key);
     this.unchecked = spool.allowance.take(this.key, this.#room.size);
     if (this.unchecked) {
       [this.#extendAt, this.#log.admittedAt] = [Number.POSITIVE_INFINITY, new Date()];
+      // A refusal closes the customer, however late it comes.
+      const late = new Calls((call) => this.resender.send(call, LATE_REFUSAL_MS));
+      void late.reserve(workspace, amounts, this.#options);
     }
     return this.unchecked;
   }
@@ -338,7 +420,7 @@ export class Scope implements Reservation {
     const [totals, bill] = this.#tally.beginBill();
     if (!this.unchecked) {
       const guard = this.#guard(totals);
-      const answer = await this.#send(bill, this.#calls(SPOOLED_BILL_MS));
+      const answer = await this.#send(bill, SPOOLED_BILL_MS);
       clearTimeout(guard);
       if (isBilled(answer) && this.#tally.isDue(totals)) {
         this.#conclude(totals, answer);
@@ -351,11 +433,17 @@ export class Scope implements Reservation {
     }
   }
 
+  #billFor(totals: Amounts): Bill {
+    const bill = this.#tally.bill(totals);
+    return this.unchecked ? { ...bill, call: "record", key: `${this.#recordKey}` } : bill;
+  }
+
   #leaveToSpool(spool: Spool, totals: Amounts): Promise<void> {
-    let bill = this.#tally.bill(totals);
+    const bill = this.#billFor(totals);
     if (this.unchecked) {
+      // Work that goes on takes from the cap anew.
       spool.allowance.resize(this.key, totals);
-      bill = { ...bill, call: "record", key: `${this.#recordKey}` };
+      this.#room.size = totals;
     }
     if (sumOf(totals) > 0) {
       this.#log.lines.set(bill.key, this.#log.unanswered(bill));
@@ -363,7 +451,7 @@ export class Scope implements Reservation {
     [this.#tally.covered, this.#isSpooled, this.#spooled] = [totals, true, undefined];
     const message = "the spool has the bill, and will settle it";
     this.settlement = { ...undecided("unknown", message), key: bill.key };
-    return spool.takeOver(this.#kept(totals));
+    return spool.takeOver(this.#kept(totals), bill);
   }
 
   #guard(totals: Amounts): ReturnType<typeof setTimeout> | undefined {
@@ -371,10 +459,14 @@ export class Scope implements Reservation {
   }
 
   #keepUnlessSafe(totals: Amounts): void {
-    if (!this.#tally.isSafe(totals) && exceeds(this.#tally.totals, this.#spooled ?? {})) {
-      this.#spooled = this.#tally.totals;
-      void this.#fallback?.spool.keep({ ...this.#kept(this.#spooled), running: true });
+    if (!this.#tally.isSafe(totals) && exceeds(this.#tally.forSpool(), this.#spooled ?? {})) {
+      void this.#keepRunning(this.#tally.forSpool());
     }
+  }
+
+  #keepRunning(totals: Amounts): boolean | Promise<boolean> {
+    this.#spooled = totals;
+    return this.#fallback?.spool.keep({ ...this.#kept(totals), running: true }) ?? false;
   }
 
   #kept(amounts: Amounts): KeptBill {
@@ -385,7 +477,7 @@ export class Scope implements Reservation {
       key,
       amounts,
       began_at,
-      unchecked: this.unchecked || this.#tally.releases,
+      unchecked: this.unchecked || this.#tally.releases || this.#tally.takesBack,
       ...details,
     };
   }
@@ -418,6 +510,10 @@ export class Scope implements Reservation {
   }
 
   #end(succeeded: boolean, resendMs?: number): Promise<void> {
+    if (this.unchecked) {
+      // Only a bill after the end gives back the whole share of the cap.
+      this.#tally.covered = undefined;
+    }
     this.#tally.end(succeeded);
     if (this.#hasStreams) {
       this.#stop.abort();
@@ -476,9 +572,9 @@ export class Scope implements Reservation {
       return this.#settleOrResend();
     }
     if (this.unchecked) {
-      this.#keepUnlessSafe(totals);
+      this.#keepUnlessSafe(this.#tally.forSpool());
     } else if (sumOf(beyond(totals, this.#reported)) === 0 || !this.#tally.billsAtOnce()) {
-      void this.#reportOrExtend(totals, now);
+      void this.#reportOrExtend(this.#tally.forReport(), now);
     } else if (!this.delayed) {
       this.#extendAt = Number.POSITIVE_INFINITY;
       await this.#settleOrResend();
@@ -493,13 +589,13 @@ export class Scope implements Reservation {
     const isNeeded =
       this.#askedAt === undefined
         ? hasNews || now >= this.#extendAt
-        : sumOf(beyond(totals, this.#tally.sent)) > 0 && now - this.#askedAt > REPORT_MS / 2;
+        : exceeds(totals, this.#asked) && now - this.#askedAt > REPORT_MS / 2;
     this.#owesExtension = !isNeeded && now >= this.#extendAt;
     if (!isNeeded) {
       return;
     }
-    [this.#askedAt, this.#tally.sent] = [now, totals];
-    this.#guard(totals);
+    [this.#askedAt, this.#asked] = [now, this.#tally.beginReport()];
+    this.#guard(this.#tally.forSpool());
     const isWanted = () => this.#askedAt === now && !this.#tally.hasEnded;
     const calls = this.#calls(this.#extensionMs, isWanted);
     const ask = () => (hasNews ? this.#report(totals, calls) : this.#extend(calls));
@@ -556,10 +652,20 @@ export class Scope implements Reservation {
     return calls.report(this.#log.workspace, this.key, totals, options);
   }
 
-  #send(
+  async #send(
     { call, workspace, key, amounts, firstSentAt }: Bill,
-    calls = this.#calls(),
+    withinMs?: number,
   ): Promise<Settled> {
+    if (this.#tally.takesBack) {
+      // The log must not hear of it, since the hold may yet be billed.
+      const unlogged = new Calls((it) => this.resender.sendWithin(it, withinMs ?? Infinity));
+      const answer = await unlogged.release(workspace, key);
+      if (isUndecided(answer)) {
+        return answer;
+      }
+      this.#tally.takesBack = false;
+    }
+    const calls = this.#calls(withinMs);
     const { includeUsage } = this.#options;
     const options = { includeUsage, firstSentAt: new Date(firstSentAt) };
     if (this.#tally.releases) {
@@ -610,9 +716,13 @@ export class Scope implements Reservation {
     this.usage = answer.usage;
     const lost = this.#tally.conclude(totals, answer);
     if (lost) {
-      this.unbilled.push(lost);
-      logUnbilled("gave up on", lost, isBilled(answer) ? "a meter had lost its limit" : answer);
+      this.#gaveUpOn(lost, isBilled(answer) ? "a meter had lost its limit" : answer);
     }
+  }
+
+  #gaveUpOn(bill: Bill, cause: unknown): void {
+    this.unbilled.push(bill);
+    logUnbilled("gave up on", bill, cause);
   }
 }
 

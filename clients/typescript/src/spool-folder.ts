@@ -1,7 +1,4 @@
-import { unrefTimer } from "./runtime.js";
-
-const SCAN_MS = 2_000;
-const REFUSED_MS = 60_000;
+export const REFUSED_MS = 60_000;
 /** A younger file probably has a process that will replace it. Settling it too would only add a row. */
 const LEFT_MS = 5_000;
 const MAX_TAKEN = 10_000;
@@ -14,7 +11,9 @@ export class SpoolFolder {
   /** The files that this process has written or is settling. */
   readonly #taken = new Set<string>();
   #refusedAt = new Map<string, number>();
-  #isClosed = false;
+  /** Each new file, with the one that it replaces. */
+  #unsynced = new Map<string, string | undefined>();
+  syncing?: Promise<void>;
 
   constructor(path: string) {
     const { R_OK, W_OK, X_OK } = this.#fs.constants;
@@ -23,8 +22,8 @@ export class SpoolFolder {
     this.#path = this.#fs.realpathSync(path);
   }
 
-  /** At once, since an exit hook cannot wait. */
-  write(text: string): string {
+  /** It outlasts a kill at once, since an exit hook cannot wait, and a power cut soon after. */
+  write(text: string, replaces?: string): string {
     const name = `${this.#path}/${crypto.randomUUID()}`;
     try {
       this.#fs.writeFileSync(`${name}.draft`, text);
@@ -34,12 +33,48 @@ export class SpoolFolder {
       throw error;
     }
     this.#taken.add(`${name}.json`);
+    this.#unsynced.set(`${name}.json`, replaces);
+    this.syncing ??= this.#syncAll();
     return `${name}.json`;
   }
 
+  async #syncAll(): Promise<void> {
+    while (this.#unsynced.size > 0) {
+      const [written, replaced] = [this.#unsynced, new Set(this.#unsynced.values())];
+      this.#unsynced = new Map();
+      for (const file of [...written.keys()].filter((it) => !replaced.has(it))) {
+        await this.#sync(file, "r+");
+      }
+      if (globalThis.process.platform !== "win32") {
+        await this.#sync(this.#path, "r");
+      }
+      for (const file of replaced) {
+        this.delete(file);
+      }
+    }
+    this.syncing = undefined;
+  }
+
+  async #sync(path: string, mode: string): Promise<void> {
+    try {
+      const handle = await this.#fs.promises.open(path, mode);
+      await handle.sync().finally(() => handle.close());
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code !== "ENOENT") {
+        console.error(`tallyhall: ${path} may not outlast a power cut: ${error}`);
+      }
+    }
+  }
+
+  has(file: string): Promise<boolean> {
+    return new Promise((resolve) => this.#fs.access(file, (error) => resolve(!error)));
+  }
+
   /** One that stays is settled again, which bills nothing. */
-  delete(file: string): void {
-    this.#fs.unlink(file, () => this.#taken.delete(file));
+  delete(file?: string): void {
+    if (file) {
+      this.#fs.unlink(file, () => this.#taken.delete(file));
+    }
   }
 
   /** Says whether it was refused before. */
@@ -51,7 +86,7 @@ export class SpoolFolder {
   }
 
   /** Takes up what other processes have left, and refused bills again. */
-  async watch(take: (text: string, file: string) => void): Promise<void> {
+  async scan(take: (text: string, file: string) => void): Promise<void> {
     const { readdir, readFile, stat } = this.#fs.promises;
     const names = await readdir(this.#path).catch(() => []);
     const files = new Set(
@@ -74,10 +109,5 @@ export class SpoolFolder {
         due.slice(first, Math.min(first + FILES_AT_ONCE, room)).map(takeIfLeft),
       );
     }
-    unrefTimer(() => this.#isClosed || this.watch(take), SCAN_MS);
-  }
-
-  close(): void {
-    this.#isClosed = true;
   }
 }

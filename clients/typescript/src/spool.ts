@@ -1,19 +1,24 @@
 import { checkedAmounts } from "./amounts.js";
-import { type KeptBill, settleKept } from "./kept-bill.js";
+import { type KeptBill, settleKept, workspaceIn } from "./kept-bill.js";
 import type { UncheckedOptions } from "./options.js";
 import { isBilled, isUndecided } from "./replies.js";
 import { resendInRounds } from "./resend-round.js";
 import type { Resender } from "./resender.js";
-import { SpoolFolder } from "./spool-folder.js";
-import { sumOf } from "./unbilled.js";
+import type { Settled } from "./reservation.js";
+import { unrefTimer } from "./runtime.js";
+import { REFUSED_MS, SpoolFolder } from "./spool-folder.js";
+import { type Bill, logUnbilled, sumOf, unstored } from "./unbilled.js";
 import { Allowance, Denials } from "./unchecked.js";
 
 const MAX_AT_ONCE = 256;
+const SCAN_MS = 2_000;
 
 interface Due {
   text: string;
   file?: string;
-  key?: string;
+  /** Of a scope in this process, which may have a share of the cap. */
+  own?: KeptBill;
+  wasRefused?: boolean;
 }
 
 /** Keeps the bills that the cluster does not have yet, and settles them once it answers. */
@@ -25,7 +30,12 @@ export class Spool {
   readonly #hand?: (bill: string) => unknown;
   /** The newest file of each open scope. */
   readonly #newest = new Map<string, string>();
-  readonly #due = new Set<Due>();
+  /** Workspaces take turns, so that one which is away delays no other for long. */
+  readonly #due = new Map<string, Set<Due>>();
+  /** When each refused bill of this process is tried again. */
+  readonly #retryAt = new Map<Due, number>();
+  #isWatching = false;
+  #isClosing = false;
   #workers = 0;
   #isClosed = false;
 
@@ -39,55 +49,72 @@ export class Spool {
       this.#hand = spool;
     } else if (typeof spool === "string" && spool) {
       this.#folder = new SpoolFolder(spool);
-      void this.#folder.watch((text, file) => this.#add({ text, file }));
+      void this.#watch();
     } else {
       throw new TypeError("spool must be a folder or a function");
     }
     resender.listener = (call, answer) => this.denials.heard(call, answer);
   }
 
-  /** In place of the scope's earlier bill. A folder has it when this returns. */
-  async keep(bill: KeptBill): Promise<void> {
+  /** In place of the scope's earlier bill. A folder has it when this returns. False if it failed. */
+  keep(bill: KeptBill, onceKept?: () => void): boolean | Promise<boolean> {
     const text = JSON.stringify(bill);
+    const kept = () => {
+      onceKept?.();
+      return true;
+    };
+    const failed = (error: unknown) => {
+      console.error(`tallyhall: the spool did not take a bill: ${text}, after ${error}`);
+      return false;
+    };
     try {
       if (sumOf(bill.amounts) > 0 && this.#folder) {
-        const file = this.#folder.write(text);
-        this.drop(bill.key);
-        this.#newest.set(bill.key, file);
+        this.#newest.set(bill.key, this.#folder.write(text, this.#newest.get(bill.key)));
       } else if (sumOf(bill.amounts) > 0) {
-        await this.#hand?.(text);
+        const handed = this.#hand?.(text) as PromiseLike<unknown> | undefined;
+        if (typeof handed?.then === "function") {
+          return Promise.resolve(handed).then(kept, failed);
+        }
       }
+      return kept();
     } catch (error) {
-      console.error(`tallyhall: the spool did not take a bill: ${text}, after ${error}`);
+      return failed(error);
     }
   }
 
   drop(key: string): void {
-    const file = this.#newest.get(key);
-    if (file) {
-      this.#newest.delete(key);
-      this.#folder?.delete(file);
-    }
+    this.#folder?.delete(this.#newest.get(key));
+    this.#newest.delete(key);
   }
 
-  takeOver(bill: KeptBill): Promise<void> {
-    const kept = this.keep(bill);
-    this.#add({ text: JSON.stringify(bill), file: this.#newest.get(bill.key), key: bill.key });
-    this.#newest.delete(bill.key);
-    return kept;
+  async takeOver(own: KeptBill, bill: Bill): Promise<void> {
+    const due: Due = { text: JSON.stringify(own), own };
+    unstored.set(due, { bill, spool: this });
+    const kept = this.keep(own, () => unstored.delete(due));
+    due.file = this.#newest.get(own.key);
+    this.#newest.delete(own.key);
+    this.#add(due);
+    await kept;
   }
 
-  /** What is not settled in that time stays in the spool. */
-  async close(withinMs: number): Promise<void> {
-    this.#folder?.close();
-    for (const end = performance.now() + withinMs; this.#workers > 0 && performance.now() < end; ) {
+  /** What is not settled in that time stays in the spool. Gives the bills that it does not have. */
+  async close(withinMs: number): Promise<Bill[]> {
+    this.#isClosing = true;
+    const end = performance.now() + withinMs;
+    while ((this.#workers > 0 || this.#folder?.syncing) && performance.now() < end) {
       await new Promise((resolve) => setTimeout(resolve, 5));
     }
     this.#isClosed = true;
+    const own = [...unstored].filter(([, { spool }]) => spool === this);
+    return own.map(([due, { bill }]) => {
+      unstored.delete(due);
+      logUnbilled("gave up on", bill, "the client closed before the spool had it");
+      return bill;
+    });
   }
 
   #add(due: Due): void {
-    this.#due.add(due);
+    this.#queue(due);
     if (this.#workers < MAX_AT_ONCE) {
       this.#workers++;
       const resend = () => resendInRounds(Number.POSITIVE_INFINITY, () => this.#work());
@@ -95,29 +122,74 @@ export class Spool {
     }
   }
 
+  #queue(due: Due): void {
+    const workspace = workspaceIn(due.text);
+    this.#due.set(workspace, (this.#due.get(workspace) ?? new Set()).add(due));
+  }
+
+  #next(): Due | undefined {
+    const [workspace, queue] = this.#due.entries().next().value ?? ["", new Set<Due>()];
+    const due = queue.values().next().value;
+    this.#due.delete(workspace);
+    if (due && queue.delete(due) && queue.size > 0) {
+      this.#due.set(workspace, queue);
+    }
+    return due;
+  }
+
   /** False if it must pause. */
   async #work(): Promise<boolean> {
-    for (const due of this.#due) {
-      if (this.#isClosed) {
-        break;
-      }
-      this.#due.delete(due);
+    for (let due = this.#next(); due && !this.#isClosed; due = this.#next()) {
       const answer = await settleKept(this.#resender, due.text, true);
       if (isUndecided(answer)) {
-        this.#due.add(due);
+        this.#queue(due);
         return false;
       }
       if (isBilled(answer)) {
-        if (due.file) {
-          this.#folder?.delete(due.file);
-        }
-      } else if (!(due.file && this.#folder?.refused(due.file))) {
-        const details = `${due.text}, after ${JSON.stringify(answer)}`;
-        console.error(`tallyhall: a bill stays in the spool, unbilled: ${details}`);
+        this.#forget(due);
+      } else {
+        this.#refused(due, answer);
       }
-      this.allowance.giveBack(due.key ?? "");
     }
     this.#workers--;
     return true;
+  }
+
+  #forget(due: Due): void {
+    this.#folder?.delete(due.file);
+    unstored.delete(due);
+    if (due.own) {
+      this.allowance.giveBack(due.own.key, due.own.amounts);
+    }
+  }
+
+  #refused(due: Due, answer: Settled): void {
+    if (due.own) {
+      this.#retryAt.set(due, performance.now() + REFUSED_MS);
+      void (this.#isWatching || this.#watch());
+    } else {
+      due.wasRefused = this.#folder?.refused(`${due.file}`);
+    }
+    if (!due.wasRefused) {
+      const details = `${due.text}, after ${JSON.stringify(answer)}`;
+      console.error(`tallyhall: a bill stays in the spool, unbilled: ${details}`);
+    }
+    due.wasRefused = true;
+  }
+
+  /** A function's spool starts this only when it must, since some runtimes allow no timer early. */
+  async #watch(): Promise<void> {
+    this.#isWatching = true;
+    for (const [due, retryAt] of [...this.#retryAt]) {
+      if (due.file && !unstored.has(due) && !(await this.#folder?.has(due.file))) {
+        this.#retryAt.delete(due);
+        this.#forget(due);
+      } else if (performance.now() >= retryAt) {
+        this.#retryAt.delete(due);
+        this.#add(due);
+      }
+    }
+    await this.#folder?.scan((text, file) => this.#add({ text, file }));
+    unrefTimer(() => this.#isClosing || this.#watch(), SCAN_MS);
   }
 }

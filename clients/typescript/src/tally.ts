@@ -1,4 +1,4 @@
-import { beyond, exceeds, highest, mapAmounts } from "./amounts.js";
+import { amountOf, beyond, exceeds, highest, mapAmounts } from "./amounts.js";
 import type { Amounts, Decision, Extension, Rejected } from "./answers.js";
 import { type Prices, priced } from "./prices.js";
 import { isBilled } from "./replies.js";
@@ -16,9 +16,24 @@ export async function recordKey(key: string): Promise<string> {
   return RECORD_PREFIX + Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
+/** What one call of a model adds to its scope. */
+export interface CallShare {
+  counted: Amounts;
+  estimated: Amounts;
+  /** The part of the estimate that its usage will hardly fall below. */
+  least: Amounts;
+}
+
+export const NO_SHARE: CallShare = { counted: {}, estimated: {}, least: {} };
+
 /** A scope's bill is a final report. Once the hold is gone or its key is old, the rest is recorded. */
 export class Tally {
+  exact: Amounts;
+  /** What a bill carries: the exact totals, and no less than an earlier bill did. */
   totals: Amounts;
+  /** Whether the hold must be released first, since its reports are above the bill. */
+  takesBack = false;
+  isPledged = false;
   /** The totals that have been billed or given up on. None while an open hold needs its bill. */
   covered?: Amounts;
   counts = false;
@@ -33,19 +48,29 @@ export class Tally {
   #nextRecordKey?: string;
   #firstSentAt?: string;
 
+  /** The caller's estimates are totals. Those of models' calls come on top. */
   #estimates?: Amounts;
+  #ofCalls: Amounts = {};
+  #leastOfCalls: Amounts = {};
+  #adopted?: Amounts;
+  #holdHasEnded = false;
 
   constructor(
     private readonly log: ScopeLog,
     private readonly prices?: Prices,
   ) {
-    this.totals = this.covered = this.sent = mapAmounts(log.reserved, () => 0);
+    this.exact = this.totals = this.covered = this.sent = mapAmounts(log.reserved, () => 0);
   }
 
   /** The machine may have been suspended since `askedAt`, with the answer unread. */
   heard(answer: Decision | Extension | Settled, askedAt: number): void {
     if (("hold" in answer && answer.hold === "open") || answer.status === "extended") {
       this.#seenOpenAt = Math.max(this.#seenOpenAt, askedAt);
+    } else if (
+      ("hold" in answer && answer.hold) ||
+      ["expired", "not_found"].includes(answer.status)
+    ) {
+      this.#holdHasEnded = true;
     }
     if (answer.status === "reported") {
       this.#stored = highest(answer.amounts, this.#stored);
@@ -57,11 +82,12 @@ export class Tally {
   /** Exact totals, which never fall. */
   count(totals: Amounts, keepsEstimates = false): void {
     this.#check(totals);
-    [this.totals, this.counts] = [priced(this.prices, highest(this.totals, totals)), true];
+    this.#setExact(highest(this.exact, totals));
     if (this.#estimates && !keepsEstimates) {
-      this.#estimates = mapAmounts(this.#estimates, (n, meter) =>
-        Object.hasOwn(totals, meter) ? 0 : n,
-      );
+      const rest = (all: Amounts) =>
+        mapAmounts(all, (n, it) => (Object.hasOwn(totals, it) ? 0 : n));
+      this.#estimates = rest(this.#estimates);
+      [this.#ofCalls, this.#leastOfCalls] = [rest(this.#ofCalls), rest(this.#leastOfCalls)];
     }
   }
 
@@ -70,15 +96,63 @@ export class Tally {
     [this.#estimates, this.counts] = [{ ...this.#estimates, ...totals }, true];
   }
 
+  revise(old: CallShare, next: CallShare): void {
+    const exact = replacing(this.exact, old.counted, next.counted);
+    const ofCalls = replacing(this.#ofCalls, old.estimated, next.estimated);
+    const sum = (_: number, meter: string) => amountOf(exact, meter) + amountOf(ofCalls, meter);
+    this.#check(mapAmounts({ ...next.counted, ...ofCalls }, sum));
+    this.#leastOfCalls = replacing(this.#leastOfCalls, old.least, next.least);
+    this.#ofCalls = ofCalls;
+    this.#estimates ??= {};
+    this.#setExact(exact);
+  }
+
+  #setExact(totals: Amounts): void {
+    [this.exact, this.counts] = [priced(this.prices, totals), true];
+    this.totals = this.#adopted ? highest(this.exact, this.#adopted) : this.exact;
+  }
+
   estimated(): Amounts {
     return this.#estimates
-      ? priced(this.prices, highest(this.totals, this.#estimates))
+      ? this.#with(highest(this.exact, this.#estimates), this.#ofCalls)
       : this.totals;
   }
 
-  /** For a bill, after which exact totals can only add. */
-  adoptEstimates(): void {
-    [this.totals, this.#estimates] = [this.estimated(), undefined];
+  #with(totals: Amounts, more: Amounts): Amounts {
+    return highest(priced(this.prices, replacing(totals, {}, more)), this.#adopted ?? {});
+  }
+
+  /** For a bill, which nothing can lower. So estimates wait until no usage can come. */
+  adopt(estimatesToo: boolean): void {
+    this.totals = this.#adopted = estimatesToo ? this.estimated() : this.totals;
+  }
+
+  /** The process may end, or a usage may come. From now on the open hold gets estimates. */
+  pledge(): boolean {
+    this.isPledged = this.#estimates !== undefined && this.#canTakeBack();
+    return this.isPledged;
+  }
+
+  #canTakeBack(): boolean {
+    return !this.covered && !this.hasEnded && !this.#holdHasEnded;
+  }
+
+  forSpool(): Amounts {
+    return this.isPledged ? this.estimated() : this.totals;
+  }
+
+  /** A running report bills nothing while its hold is open, so it may carry more. */
+  forReport(): Amounts {
+    if (!this.#estimates || !this.#canTakeBack()) {
+      return this.totals;
+    }
+    return this.isPledged ? this.estimated() : this.#with(this.exact, this.#leastOfCalls);
+  }
+
+  beginReport(): Amounts {
+    const totals = this.forReport();
+    this.sent = highest(this.sent, totals);
+    return totals;
   }
 
   #check(totals: Amounts): void {
@@ -100,9 +174,10 @@ export class Tally {
   }
 
   end(succeeded: boolean): void {
-    this.adoptEstimates();
+    this.adopt(true);
+    this.takesBack = this.#canTakeBack() && exceeds(this.sent, this.totals);
     if (succeeded && !this.counts) {
-      this.totals = this.log.reserved;
+      this.totals = this.exact = this.log.reserved;
     }
     this.releases = !succeeded && !this.counts;
     this.hasEnded = true;
@@ -207,6 +282,12 @@ export class Tally {
   }
 }
 
+function replacing(sums: Amounts, old: Amounts, next: Amounts): Amounts {
+  return mapAmounts({ ...sums, ...next }, (_, meter) =>
+    Math.max(0, amountOf(sums, meter) + amountOf(next, meter) - amountOf(old, meter)),
+  );
+}
+
 /** By a report's answer. A hold that is released after its expiry keeps that state. */
 export function wasReleased(answer: Decision | Extension | Settled): boolean {
   return answer.status === "conflict" && (answer.hold === "released" || answer.hold === "expired");
@@ -216,6 +297,7 @@ export function wasReleased(answer: Decision | Extension | Settled): boolean {
 export function withoutMeter(call: Call, { meter = "" }: Rejected): Call | undefined {
   const { [meter]: left, ...others } = (call.body?.amounts ?? {}) as Amounts;
   const amounts = call.op === "report" ? { ...others, [meter]: 0 } : others;
-  const isWorthSending = call.op !== "reserve" && left !== amounts[meter] && sumOf(others) > 0;
+  const isWorthSending =
+    (call.op === "report" || call.op === "record") && left !== amounts[meter] && sumOf(others) > 0;
   return isWorthSending ? { ...call, body: { ...call.body, amounts } } : undefined;
 }

@@ -76,16 +76,22 @@ function writeQueuedLines(): void {
 /** Abandoned work that has been billed is not here. */
 export const unsettled = new Set<Scope>();
 
+/** The bills that have been left to a spool, until it has taken or settled them. */
+export const unstored = new Map<object, { bill: Bill; spool: object }>();
+
 if (node?.versions?.node) {
   // Node.js has nothing left to run, so this work will never end, and no resend will come.
   node.on("beforeExit", () => {
     for (const scope of [...unsettled]) {
-      void scope.settle(true);
+      void scope.settleAtExit();
     }
   });
   node.once("exit", () => {
     for (const scope of unsettled) {
       scope.giveUp("the process exited before this work was billed");
+    }
+    for (const { bill } of unstored.values()) {
+      logUnbilled("gave up on", bill, "the process exited before the spool had it");
     }
     if (isLogBehind() && queuedLines.length > 0) {
       writeQueuedLines();

@@ -1,6 +1,7 @@
 /** Who may work unchecked while the cluster is away, and how much. */
-import { amountOf, mapAmounts } from "./amounts.js";
+import { amountOf, exceeds, highest, mapAmounts } from "./amounts.js";
 import type { Amounts, Denied } from "./answers.js";
+import { refusalBehind } from "./doubt.js";
 import type { AnyAnswer } from "./replies.js";
 import { type Call, workspaceOf } from "./request.js";
 import type { Details } from "./scope-log.js";
@@ -10,7 +11,7 @@ const MAX_SCOPES = 100_000;
 const MIN_CLOSED_MS = 60_000;
 /** Stands for a denial that named no meter, which any allowed call ends. */
 const ANY_METER = "";
-const ADMITTING = ["charge", "reserve", "check"];
+const DECIDING = ["charge", "reserve", "check", "record"];
 
 /** The shares of the cap that scopes have taken, by their keys. */
 export class Allowance {
@@ -42,9 +43,14 @@ export class Allowance {
     this.#left = mapAmounts(this.#left, (left, meter) => left - amountOf(share, meter));
   }
 
-  giveBack(key: string): void {
+  raiseTo(key: string, work: Amounts): void {
+    this.resize(key, highest(work, this.#shares.get(key) ?? {}));
+  }
+
+  /** A share that is larger than a bill waits for its scope's next one. */
+  giveBack(key: string, upTo?: Amounts): void {
     const share = this.#shares.get(key);
-    if (share) {
+    if (share && !(upTo && exceeds(share, upTo))) {
       this.#shares.delete(key);
       this.#left = mapAmounts(this.#left, (left, meter) => left + amountOf(share, meter));
     }
@@ -57,13 +63,13 @@ export class Denials {
   readonly #closed = new Map<string, Map<string, number>>();
 
   heard(call: Call, heard: AnyAnswer): void {
-    const answer = (heard.cause ?? heard) as AnyAnswer & Omit<Denied, "status">;
+    const answer = (refusalBehind(heard) ?? heard) as AnyAnswer & Omit<Denied, "status">;
     const { amounts = {}, ...party } = (call.body ?? {}) as Details & { amounts?: Amounts };
     const meters = Object.keys(amounts).filter((meter) => amountOf(amounts, meter) > 0);
     const levels = () => levelsOf(workspaceOf(call), party);
     if (answer.suspended) {
       this.#close(levels()[0], Number.POSITIVE_INFINITY, []);
-    } else if (!ADMITTING.includes(call.op)) {
+    } else if (!DECIDING.includes(call.op)) {
       return;
     } else if (answer.status === "denied" || answer.status === "no_limit") {
       const customer = levels()[answer.member ? 2 : answer.subject ? 1 : 0];

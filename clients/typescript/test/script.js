@@ -75,7 +75,9 @@ export function useRealClock() {
  * A client that meets these outcomes in order, and the last one from then on. An outcome is an
  * error, a body, a response, or a function of the request's body.
  */
-export function scripted(timeoutMs, ...outcomes) {
+export const scripted = (...script) => scriptedWith({}, ...script);
+
+export function scriptedWith(options, timeoutMs, ...outcomes) {
   const sent = [];
   const clock = timeoutMs < 1_000 ? useScriptedClock() : { ms: 0 };
   const fetch = async (url, { body, headers, redirect }) => {
@@ -101,16 +103,21 @@ export function scripted(timeoutMs, ...outcomes) {
       sent
         .filter(({ op, body }) => op === "report" && Boolean(body.final) === isFinal)
         .map(({ body }) => body.amounts.tokens),
-    client: clientWithNodesFetch(["http://a.invalid", "http://b.invalid"], timeoutMs, fetch),
+    client: clientWithNodesFetch(
+      ["http://a.invalid", "http://b.invalid"],
+      timeoutMs,
+      fetch,
+      options,
+    ),
   };
 }
 
 /** The client takes `fetch` for Node.js's own, which sends each request once. */
-export function clientWithNodesFetch(urls, timeoutMs, fetch) {
+export function clientWithNodesFetch(urls, timeoutMs, fetch, options) {
   const real = globalThis.fetch;
   globalThis.fetch = fetch;
   try {
-    return new Client(urls, { timeoutMs, fetch });
+    return new Client(urls, { timeoutMs, fetch, ...options });
   } finally {
     globalThis.fetch = real;
   }

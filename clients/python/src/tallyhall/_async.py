@@ -4,14 +4,13 @@ import asyncio
 import os
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
-from functools import partial
 from typing import Any, Self
 
 import httpx
 
 from tallyhall import _exit, _kept_bill
 from tallyhall._answers import Amounts, Answer, Labels
-from tallyhall._base import BaseClient, has_proxy, unbilled_noted_on
+from tallyhall._base import BaseClient, unbilled_noted_on
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
@@ -154,7 +153,7 @@ class AsyncClient(BaseClient[Awaited]):
         """
         with self._closing() as scopes:
             await self._drive(_exit.let_settle(scopes))
-            last_tries = [scope.settle(is_last_try=True) for scope in scopes]
+            last_tries = [scope.make_last_bill() for scope in scopes]
             await asyncio.gather(*(self._drive(steps, is_bounded=True) for steps in last_tries))
             await self._drive(self._close_spool())
             await self._sender().pool.aclose()
@@ -241,10 +240,11 @@ class AsyncClient(BaseClient[Awaited]):
         return self._loops[place]
 
     def _new_pool(self) -> Pool:
-        if self._transport or has_proxy():
-            urls, settings = self._nodes.urls, self._httpx_settings()
-            new_client = partial(httpx.AsyncClient, transport=self._transport, **settings)
-            return HttpxPool(urls, new_client, shares_transport=self._transport is not None)
+        if self._transport or self._proxies:
+            new_client = self._httpx_maker(
+                httpx.AsyncClient, httpx.AsyncHTTPTransport, self._transport
+            )
+            return HttpxPool(self._nodes.urls, new_client, shares_transport=bool(self._transport))
         return DirectPool(self._endpoints, self._tls())
 
 

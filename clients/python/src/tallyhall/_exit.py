@@ -33,7 +33,7 @@ def make_last_bills(scopes: list[Scope]) -> None:
     """Blocks until all that they have counted is billed or logged. It needs no event loop."""
     sendable = [scope for scope in scopes if not scope.needs_loop]
     try:
-        Runner().run([(scope.settle(is_last_try=True), scope.send) for scope in sendable])
+        Runner().run([(scope.make_last_bill(), scope.send) for scope in sendable])
     except BaseException:
         sendable = []
         raise
@@ -92,6 +92,8 @@ def _settle_at_exit(**_: object) -> None:
             time.sleep(seconds)  # type: ignore[arg-type]
     finally:
         _sealed.add(os.getpid())
+        for scope in own_scopes():
+            scope.expect_no_usage()
         make_last_bills(own_scopes())
 
 

@@ -5,7 +5,7 @@ the highest totals once.
 """
 
 import json
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -33,17 +33,25 @@ class KeptBill:
         return json.dumps({name: it for name, it in asdict(self).items() if it is not None})
 
     def settle(self, resender: Resender) -> Steps[Answer]:
+        """A meter without a limit keeps the bill refused, but holds up no other."""
+        answer = yield from self._settle(resender)
+        if answer.meter and self.amounts.get(answer.meter):
+            others = replace(self, amounts={**self.amounts, answer.meter: 0})
+            if any(others.amounts.values()):
+                yield from others.settle(resender)
+        return answer
+
+    def _settle(self, resender: Resender) -> Steps[Answer]:
         if self.unchecked:
             # Its reserve may have made a hold, or may still be on its way.
             answer = yield from resender.steps(BUILD.release(self.workspace, self.key))
-            if not answer:
-                return answer
-        else:
-            ending: dict[str, Any] = {"ttl": 0.001} if self.running else {"final": True}
-            report = BUILD.report(self.workspace, self.key, self.amounts, **ending)
-            answer = yield from resender.steps(self._dated(report))
-            if answer.status not in ("not_found", "conflict"):
-                return answer
+            if answer.status != "conflict":
+                return (yield from self._record(resender)) if answer else answer
+        ending: dict[str, Any] = {"ttl": 0.001} if self.running else {"final": True}
+        report = BUILD.report(self.workspace, self.key, self.amounts, **ending)
+        answer = yield from resender.steps(self._dated(report))
+        if answer.status not in ("not_found", "conflict"):
+            return answer
         return (yield from self._record(resender))
 
     def _record(self, resender: Resender) -> Steps[Answer]:
@@ -56,11 +64,12 @@ class KeptBill:
                 labels=self.labels,
             )  # fmt: skip
             answer = yield from resender.steps(self._dated(record))
-            if answer.status != "mismatch":
+            if answer.status not in ("mismatch", "voided"):
                 return answer
             if not (found := (yield from resender.steps(BUILD.lookup(self.workspace, key)))):
                 return found
-            rest = beyond(rest, found.amounts)
+            # Only a record has billed this scope's work. Any other call has merely taken the key.
+            rest = beyond(rest, found.amounts if found.committed and not found.hold else {})
         return Answer("committed", key)
 
     def _dated(self, call: Call) -> Call:
@@ -72,9 +81,16 @@ class KeptBill:
         return call
 
 
+def workspace_in(text: str | bytes) -> str:
+    try:
+        return str(json.loads(text)["workspace"])
+    except (TypeError, ValueError, KeyError, RecursionError):
+        return ""
+
+
 def settle(resender: Resender, text: str | bytes) -> Steps[Answer]:
     try:
-        bill = KeptBill(**json.loads(text))
+        bill = KeptBill(**json.loads(text.decode() if isinstance(text, bytes) else text))
         check_amounts("amounts", bill.amounts)
         if not (isinstance(bill.key, str) and isinstance(bill.unchecked, bool)):
             raise TypeError("key must be text, and unchecked true or false")

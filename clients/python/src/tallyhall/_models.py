@@ -1,13 +1,16 @@
 """Counts a model's reply, whose exact usage comes last or not at all."""
 
-from collections import Counter
-from collections.abc import Mapping
-from typing import Any
+from typing import Any, Literal
 
+from tallyhall._answers import Amounts, check_amounts
+from tallyhall._model_text import field, fields_of, prompt_text, reply_text, utf8_length
 from tallyhall._reservations import AsyncReservation, Reservation
+from tallyhall._tally import CallShare
 
 _BYTES_PER_TOKEN = 4
-_TEXT_FIELDS = {"content", "text", "arguments", "refusal", "reasoning", "reasoning_content"}
+_INPUT, _CACHED, _OUTPUT = "input_tokens", "cached_tokens", "output_tokens"
+# What may follow a usage: more text, another usage, or nothing.
+_Next = Literal["text", "usage", "nothing"]
 
 
 class ModelCall:
@@ -17,72 +20,122 @@ class ModelCall:
     """
 
     def __init__(self, hold: Reservation | AsyncReservation, prompt: object = "") -> None:
-        """Make it once the model has taken the call. `prompt` is text, or messages."""
-        self._hold, self._bytes = hold, 0
-        self._exact: Counter[str] = Counter()
-        self._estimated: Counter[str] = Counter()
-        self._estimate("input_tokens", _tokens_in(_text_bytes(prompt)))
+        """Make it once the model has taken the call. `prompt` is text, or messages and tools."""
+        self._hold, self._share = hold, CallShare({}, {}, {})
+        self._input = _tokens_in(utf8_length(prompt_text(prompt)))
+        self._cached = self._output = 0
+        # The text that no usage has counted yet.
+        self._bytes = self._pieces = 0
+        self._chunks = 0
+        self._has_input = self._input_is_final = self._output_is_current = False
+        self._has_text_since_usage = self._knows_shape = False
+        self._count(makes_room=True)
 
     def heard(self, output: object) -> None:
         """Estimates a piece of the reply. Raises `Refused` if the work must stop."""
-        before, self._bytes = self._bytes, self._bytes + _text_bytes(output)
-        self._estimate("output_tokens", _tokens_in(self._bytes) - _tokens_in(before))
+        self._hear(output)
+        self._count(makes_room=True)
+        self._hold._scope.check_not_stopped()
 
     def used(self, input_tokens: int, cached_tokens: int, output_tokens: int) -> None:
-        """The call's exact totals replace its estimates. The input includes what was cached."""
-        hold = self._hold
-        with hold._scope.lock:
-            cached = min(cached_tokens, input_tokens) if "cached_tokens" in hold.totals else 0
-            usage = Counter(
-                input_tokens=input_tokens - cached,
-                cached_tokens=cached,
-                output_tokens=output_tokens,
-            )
-            kinds = [kind for kind in usage if kind in hold.totals]
-            others = {k: hold.estimated[k] - hold.totals[k] - self._estimated[k] for k in kinds}
-            more, self._exact = usage - self._exact, usage | self._exact
-            self._estimated = Counter()
-            hold.set({kind: hold.totals[kind] + more[kind] for kind in kinds})
-            if rest := {kind: hold.totals[kind] + n for kind, n in others.items() if n > 0}:
-                hold.estimate(rest)
+        """The call's totals replace its estimates. The input includes what was cached.
+
+        If no text was `heard`, the reply is whole, and this raises as `heard` does.
+        """
+        self._use(input_tokens, cached_tokens, output_tokens, None)
+        self._count(makes_room=False)
+        if not self._chunks:
+            self._hold._scope.check_not_stopped()
 
     def openai(self, reply: Any) -> None:
-        """Counts a chat completion of the `openai` package, or a chunk of one."""
-        if usage := reply.usage:
-            details = usage.prompt_tokens_details
-            self.used(
-                usage.prompt_tokens,
-                (details and details.cached_tokens) or 0,
-                usage.completion_tokens,
-            )
-            # Some servers give usage in every chunk. More will follow, so it needs room.
-            if any(not choice.finish_reason for choice in reply.choices or ()):
-                self.heard("")
-        else:
-            self.heard(reply.choices)
+        """Counts a chat completion or a response of the `openai` package, or a piece of one."""
+        output, usage, follows = self._read(reply)
+        has_text = self._hear(output)
+        if usage:
+            self._use(*_totals_in(usage), follows)
+        goes_on = has_text and follows == "text"
+        self._count(makes_room=goes_on)
+        if goes_on or _is_whole(reply):
+            self._hold._scope.check_not_stopped()
 
-    def _estimate(self, kind: str, more: int) -> None:
-        with self._hold._scope.lock:
-            self._estimated[kind] += more
-            self._hold.estimate({kind: self._hold.estimated.get(kind, 0) + more})
+    def _read(self, reply: object) -> tuple[object, object, _Next]:
+        kind, usage = str(field(reply, "type")), field(reply, "usage")
+        if kind.startswith("response."):
+            self._knows_shape = True
+            is_text = kind.endswith(".delta") and not kind.endswith("audio.delta")
+            usage = field(field(reply, "response"), "usage")
+            return is_text and field(reply, "delta"), usage, "nothing" if usage else "text"
+        self._knows_shape |= bool({"choices", "usage"} & fields_of(reply).keys())
+        if not self._knows_shape and kind not in ("ping", "keepalive", "error"):
+            raise TypeError("this is no chat completion or response, nor a piece of one")
+        choices = field(reply, "choices") or []
+        if _is_whole(reply) or not choices:
+            return choices or field(reply, "output"), usage, "nothing"
+        is_finished = all(field(choice, "finish_reason") for choice in choices)
+        return choices, usage, "usage" if is_finished else "text"
+
+    def _hear(self, output: object) -> bool:
+        if texts := reply_text(output):
+            self._bytes += utf8_length(texts)
+            self._pieces += sum(len(text.split()) or 1 for text in texts)
+            self._chunks, self._has_text_since_usage = self._chunks + 1, True
+            self._output_is_current = False
+        return bool(texts)
+
+    def _use(self, input_tokens: int, cached: int, output: int, follows: _Next | None) -> None:
+        """A zero says nothing, nor does an output that stands still while text comes."""
+        check_amounts("usage", {_INPUT: input_tokens, _CACHED: cached, _OUTPUT: output})
+        if output:
+            if has_moved := output != self._output:
+                self._output, self._bytes, self._pieces = output, 0, 0
+            is_over = follows in ("usage", "nothing") or not self._has_text_since_usage
+            self._output_is_current = has_moved or is_over
+        self._has_text_since_usage = False
+        self._cached = cached or self._cached
+        if input_tokens:
+            # Servers that give a usage in every chunk may name the cached part only in the last.
+            may_be_first = follows == "text" if follows else output <= 1 or self._chunks == 1
+            is_alone = not (self._has_input or may_be_first)
+            self._input_is_final = bool(output) and (is_alone or follows == "nothing")
+            self._input, self._has_input = input_tokens, True
+
+    def _count(self, *, makes_room: bool) -> None:
+        is_apart = self._has_input and _CACHED in self._hold._scope.log.reserved
+        cached = min(self._cached, self._input) if is_apart else 0
+        counted: Amounts = {_OUTPUT: self._output} | ({_CACHED: cached} if cached else {})
+        estimated = {_OUTPUT: 0 if self._output_is_current else _tokens_in(self._bytes)}
+        is_final = cached or (self._input_is_final and not self._has_text_since_usage)
+        (counted if is_final else estimated)[_INPUT] = self._input - cached  # type: ignore[index]
+        # Smaller pieces are probably parts of tokens.
+        least = min(self._pieces, estimated[_OUTPUT]) if self._bytes > 3 * self._pieces else 0
+        share = CallShare(counted, estimated, {_OUTPUT: least})
+        with self._hold._own_scope().lock:
+            self._hold._scope.tally.revise(self._share, share)
+            self._share = share
+            self._hold._scope.note_work(makes_room=makes_room)
+        self._hold._counted(1)
+
+
+def _is_whole(reply: object) -> bool:
+    choices = field(reply, "choices") or []
+    is_piece = any(field(choice, "delta") is not None for choice in choices)
+    has_message = any(field(choice, "message") is not None for choice in choices)
+    return field(reply, "object") == "response" or (has_message and not is_piece)
+
+
+def _totals_in(usage: object) -> tuple[int, int, int]:
+    def first(*names: str) -> Any:
+        return next(filter(None, (field(usage, name) for name in names)), 0)
+
+    input_tokens, output = first("prompt_tokens", _INPUT), first("completion_tokens", _OUTPUT)
+    cached = field(first("prompt_tokens_details", "input_tokens_details"), _CACHED) or 0
+    # Some servers count reasoning only in the total. Others do that with cached tokens.
+    rest = max(0, first("total_tokens") - input_tokens - output) if input_tokens else 0
+    details = first("completion_tokens_details", "output_tokens_details")
+    has_cache = cached or first("cache_read_input_tokens", "cache_creation_input_tokens")
+    reasoning = field(details, "reasoning_tokens") or (0 if has_cache else rest)
+    return input_tokens, cached, output + min(rest, reasoning)
 
 
 def _tokens_in(text_bytes: int) -> int:
     return -(-text_bytes // _BYTES_PER_TOKEN)
-
-
-def _text_bytes(value: object, *, is_text: bool = True) -> int:
-    """Leaves out ids, roles and images."""
-    if isinstance(value, str):
-        return len(value.encode(errors="replace")) if is_text else 0
-    if isinstance(value, list | tuple):
-        return sum(_text_bytes(each, is_text=is_text) for each in value)
-    # The `openai` package's objects give their fields in pairs.
-    fields: Any = (
-        value.items()
-        if isinstance(value, Mapping)
-        else value
-        if hasattr(value, "model_fields_set")
-        else ()
-    )
-    return sum(_text_bytes(each, is_text=name in _TEXT_FIELDS) for name, each in fields)

@@ -31,6 +31,12 @@ Outcome = TypeVar("Outcome")
 Steps = Generator[Attempt | float, Any, Outcome]
 
 
+class RefusedInDoubt(Answer):
+    """The `unknown` of a call whose later attempt was refused."""
+
+    refusal: Answer
+
+
 class Resender:
     def __init__(self, timeout: float) -> None:
         if not timeout > 0:
@@ -64,7 +70,7 @@ class Resender:
             seconds = min(self.timeout, _FINISH_SECONDS)
             answer = yield from _resend(call.finish_only(), seconds, None, in_doubt=True)
         if self.listener:
-            self.listener(call, answer)
+            self.listener(call, answer.refusal if isinstance(answer, RefusedInDoubt) else answer)
         return answer
 
 
@@ -106,7 +112,11 @@ def _resend(
             "the outcome is unknown: an earlier attempt may still take effect, though a later "
             f"one was refused ({answer.status}: {answer.message}); resend the same key"
         )
-        return Answer("unknown", call.key, message)
+        if answer.status in UNDECIDED:
+            return Answer("unknown", call.key, message)
+        unknown = RefusedInDoubt("unknown", call.key, message)
+        unknown.refusal = answer
+        return unknown
     return answer
 
 

@@ -66,7 +66,7 @@ class _Hold(Generic[Result]):
     @property
     def totals(self) -> Amounts:
         """The exact totals so far, with any money."""
-        return dict(self._scope.tally.totals)
+        return dict(self._scope.tally.exact)
 
     @property
     def estimated(self) -> Amounts:
@@ -83,7 +83,7 @@ class _Hold(Generic[Result]):
         scope = self._own_scope()
         with scope.lock:
             scope.tally.count(
-                {meter: scope.tally.totals.get(meter, 0) + amount}, keeps_estimates=True
+                {meter: scope.tally.exact.get(meter, 0) + amount}, keeps_estimates=True
             )
             scope.make_room()
         self._counted(amount)
@@ -104,6 +104,7 @@ class _Hold(Generic[Result]):
         check_amounts("totals", totals)
         with self._own_scope().lock:
             self._scope.tally.count(totals)
+            self._scope.note_work(makes_room=False)
         self._counted(sum(totals.values()))
 
     def _own_scope(self) -> Scope:

@@ -12,15 +12,18 @@ class Room:
         self.is_growing = self._was_refused = False
 
     def is_short(self) -> bool:
-        return any(self.need[meter] > self.size[meter] for meter in self._step)
+        return bool(self._step) and any(self.need[meter] > n for meter, n in self.size.items())
 
     def begin_growth(self) -> Amounts | None:
         """Half a step early. After a refusal, only once more, when the room has run out."""
         if not self._step or self.is_growing or (self._was_refused and not self.is_short()):
             return None
         need, size = self.need, self.size
-        steps = {m: need[m] + n for m, n in self._step.items() if 2 * (size[m] - need[m]) < n}
-        if not steps:
+        early = 0 if self._was_refused else 1
+        steps = {
+            m: need[m] + n for m, n in self._step.items() if 2 * (size[m] - need[m]) < early * n
+        }
+        if not (steps or self.is_short()):
             return None
         wanted = priced(self._prices, {m: max(size[m], need[m]) for m in size} | steps)
         self.is_growing = True

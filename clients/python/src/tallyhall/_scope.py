@@ -18,13 +18,14 @@ from tallyhall._call import Call
 from tallyhall._calls import BUILD
 from tallyhall._generators import collect_if_quiet, is_in_generator
 from tallyhall._kept_bill import KeptBill
+from tallyhall._names import problem_with
 from tallyhall._prices import Prices
-from tallyhall._resending import Resender, Steps
+from tallyhall._resending import RefusedInDoubt, Resender, Steps
 from tallyhall._room import Room
 from tallyhall._runner import Send, background
 from tallyhall._scope_log import DETAILS, ScopeLog
 from tallyhall._spool import Spool
-from tallyhall._tally import Tally, beyond, record_key, was_released
+from tallyhall._tally import Tally, beyond, highest, record_key, was_released
 
 # A kill may lose a second of work, of which some is slack for a copy, a late timer and the way.
 REPORT_SECONDS = 0.7
@@ -79,6 +80,7 @@ class Scope:
         self.unbilled: list[Bill] = []
         # The bills that are being resent, as they were logged.
         self.delayed: list[Bill] = []
+        self._awaits_usage = True
         self.needs_loop = self._is_kept = self._is_gone = False
         self._reserve, self._ttl = reserve, float(reserve.body["ttl_ms"]) / 1000
         # A silent node must leave time to ask another before the hold expires.
@@ -86,9 +88,10 @@ class Scope:
         self.may_be_dropped = is_in_generator()
         # Asks whether a reserve in doubt made a hold.
         self._follow_up: Call | None = reserve
-        self._reported = self.tally.totals
+        self._reported: Amounts = self.tally.totals
+        self._asked = self._reported
         self._extend_at = self._ran_at = 0.0
-        # When the newest running report or extension left, until it ends.
+        # When the newest running report or extension left, with `_asked`, until it ends.
         self._asked_at: float | None = None
         # Whether the last look would have extended the hold, but for that call.
         self._owes_extension = False
@@ -104,7 +107,12 @@ class Scope:
             # The hold may have expired while its answer was on the way.
             sent = time.monotonic()
             answer = _as_of(answer, (yield from self._ask(self._extension())))
-        if answer.status in UNDECIDED and self._start_unchecked():
+        if self._spool and answer.status in UNDECIDED and not isinstance(answer, RefusedInDoubt):
+            if problem := problem_with(self._reserve.body):
+                answer = Answer("invalid", self.key, problem)
+            else:
+                self._start_unchecked(self._spool)
+        if self.unchecked:
             return self.still_working()
         follows_up = self._follow_up and answer.status == "unknown"
         self._follow_up = self._reserve.finish_only() if follows_up else None
@@ -114,47 +122,76 @@ class Scope:
         self.tally.covered, self.usage, self._extend_at = None, answer.usage, sent + self._ttl / 3
         self.still_working()
 
-    def _start_unchecked(self) -> bool:
-        if not (spool := self._spool) or spool.denials.is_closed(self._reserve):
-            return False
-        if self.tally.has_ended or not spool.allowance.take(self.key, self.room.size):
-            return False
-        self.unchecked, self._follow_up, self._extend_at = True, None, math.inf
-        self.tally.covered, self.log.admitted_at = None, datetime.now(UTC)
-        return True
+    def _start_unchecked(self, spool: Spool) -> None:
+        if not self.tally.has_ended and not spool.denials.is_closed(self._reserve):
+            self.unchecked = spool.allowance.take(self.key, self.room.size)
+        if self.unchecked:
+            self._follow_up, self._extend_at = None, math.inf
+            self.tally.covered, self.log.admitted_at = None, datetime.now(UTC)
+            # A refusal closes the customer, however late it comes.
+            late = self.resender.steps(self._reserve, self.resender.timeout, None, self._tracing)
+            background().start(late, self.send)
+
+    def note_work(self, *, makes_room: bool) -> None:
+        """Work that is done counts against the cap even if it must not be stopped."""
+        if makes_room:
+            self.make_room()
+        elif self._spool and self.unchecked:
+            self.room.size = highest(self.room.size, self.tally.estimated())
+            self._spool.allowance.raise_to(self.key, self.room.size)
 
     def make_room(self) -> None:
         """Grows the hold, or for unchecked work its share of the cap. Otherwise the work stops."""
         room = self.room
         room.need = self.tally.estimated()
         if self.stop or self.tally.has_ended:
-            return
-        if not self.unchecked:
+            self.note_work(makes_room=False)
+        elif not self.unchecked:
             if wanted := room.begin_growth():
-                self.tally.sent = self.tally.totals
-                background().start(self._grow(wanted, self.tally.totals), self.send)
+                background().start(self._grow(wanted), self.send)
         elif any(beyond(room.need, room.size).values()):
             if self._takes_from_cap(room.need):
-                room.size = {meter: max(n, room.need[meter]) for meter, n in room.size.items()}
+                room.size = highest(room.size, room.need)
             else:
                 why = "the cluster is away, and this process may do no more unchecked work"
                 self.stop = Refused("the work must stop", Answer("busy", self.key, why))
+                self.note_work(makes_room=False)
 
     def _takes_from_cap(self, size: Amounts) -> bool:
         if not self._spool or self._spool.denials.is_closed(self._reserve):
             return False
         return self._spool.allowance.take(self.key, beyond(size, self.room.size))
 
-    def _grow(self, wanted: Amounts, totals: Amounts) -> Steps[None]:
-        report = BUILD.report(self.workspace, self.key, totals, ttl=self._ttl, hold=wanted)
-        answer = yield from self._ask(report, min(self._wait, _GROWTH_SECONDS))
+    def _grow(self, wanted: Amounts) -> Steps[None]:
+        deadline = time.monotonic() + _GROWTH_SECONDS
+        for seconds in (self._wait, math.inf):
+            answer = yield from self._ask_for_room(
+                wanted, min(seconds, deadline - time.monotonic())
+            )
+            with self.lock:
+                is_away = answer.status in UNDECIDED and not self.tally.has_ended
+                has_grown = (
+                    answer.grown or answer.allowed or (is_away and self._takes_from_cap(wanted))
+                )
+            if has_grown or not is_away or seconds >= deadline - time.monotonic():
+                break
         with self.lock:
-            is_away = answer.status in UNDECIDED and not self.tally.has_ended
-            has_grown = answer.grown or (is_away and self._takes_from_cap(wanted))
             if not has_grown and self.room.is_short():
                 self.stop = Refused("the work must stop, since its hold cannot grow", answer)
             self.room.end_growth(wanted if has_grown else None)
             self.make_room()
+
+    def _ask_for_room(self, wanted: Amounts, seconds: float) -> Steps[Answer]:
+        with self.lock:
+            totals = self.tally.begin_report()
+        report = BUILD.report(self.workspace, self.key, totals, ttl=self._ttl, hold=wanted)
+        answer = yield from self._ask(report, seconds)
+        if answer.status != "reported" or answer.hold == "open" or self.tally.has_ended:
+            return answer
+        # Nothing is held any more, and that report is billed. The limits still say if more fits.
+        party: Any = {name: self.log.details.get(name) for name in ("subject", "member")}
+        check = BUILD.check(self.workspace, beyond(wanted, totals), **party)
+        return (yield from self.resender.steps(check, seconds, None, self._tracing))
 
     def waits_for_room(self) -> bool:
         """Raises `Refused` if the work must stop."""
@@ -189,6 +226,9 @@ class Scope:
 
     def end(self, *, succeeded: bool) -> None:
         with self.lock:
+            if self.unchecked and not self.tally.has_ended:
+                # Only a bill after the end gives back the whole share of the cap.
+                self.tally.covered = None
             self.tally.end(succeeded=succeeded)
             unsettled.add(self)
             if len(_following_up) >= _MAX_FOLLOW_UPS:
@@ -203,6 +243,31 @@ class Scope:
         self._leave_if_settled()
         return is_left
 
+    def expect_no_usage(self) -> None:
+        with self.lock:
+            self.tally.adopt(estimates=True)
+            self._awaits_usage = False
+
+    def make_last_bill(self) -> Steps[object]:
+        """For a close. Estimates stay on the open hold, which bills them if it expires."""
+        with self.lock:
+            if is_pledged := self._awaits_usage and self.tally.pledge():
+                totals = self.tally.begin_report()
+        if not is_pledged:
+            return (yield from self.settle(is_last_try=True))
+        answer = Answer("unknown", self.key, "the spool did not take it")
+        if not self.unchecked:
+            seconds = SPOOLED_BILL_SECONDS if self._spool else math.inf
+            answer = yield from self._ask(self._report(totals), seconds)
+        if self.tally.has_ended or not (answer or answer.status in UNDECIDED):
+            return (yield from self.settle(is_last_try=True))
+        with self.lock:
+            if not answer:
+                self.settlement = replace(answer, status="unknown")
+                if not self._keep_running(totals) and any(totals.values()):
+                    self._gave_up_on(self._bill_for(totals), repr(answer))
+        return None
+
     def settle(self, *, is_last_try: bool = False) -> Steps[bool]:
         """Ends the hold and bills all that is counted. False if an answer did not come in time."""
         tally = self.tally
@@ -211,7 +276,7 @@ class Scope:
                 return False
             tally.covered, self._follow_up = None if _is_open(answer) else tally.totals, None
         with self.lock:
-            tally.adopt_estimates()
+            tally.adopt(estimates=False)
         counted = tally.totals
         while True:
             with self.lock:
@@ -222,7 +287,7 @@ class Scope:
             if self._spool and bill.call == "report":
                 yield from self._bill_or_spool(self._spool, totals, bill)
                 continue
-            answer = yield from self._ask(self._call_for(bill))
+            answer = yield from self._send_bill(bill)
             if instead := self._record_instead(totals, answer):
                 totals, record = instead
                 answer = yield from self._ask(self._call_for(record))
@@ -233,10 +298,19 @@ class Scope:
                         return False
                     self._conclude(totals, answer)
 
+    def _send_bill(self, bill: Bill, at_most: float = math.inf) -> Steps[Answer]:
+        if self.tally.takes_back:
+            release = BUILD.release(self.workspace, self.key)
+            answer = yield from self.resender.steps(release, at_most, None, self._tracing)
+            if answer.status in UNDECIDED:
+                return answer
+            self.tally.takes_back = False
+        return (yield from self._ask(self._call_for(bill), at_most))
+
     def _bill_or_spool(self, spool: Spool, totals: Amounts, bill: Bill) -> Steps[None]:
         if not self.unchecked:
             background().start(self._guard(totals, time.monotonic()), self.send, GUARD_SECONDS)
-            answer = yield from self._ask(self._call_for(bill), SPOOLED_BILL_SECONDS)
+            answer = yield from self._send_bill(bill, SPOOLED_BILL_SECONDS)
             with self.lock:
                 if answer and self.tally.is_due(totals):
                     self._conclude(totals, answer)
@@ -246,12 +320,17 @@ class Scope:
             if self.tally.is_due(totals):
                 self._leave_to_spool(spool, self.tally.totals)
 
-    def _leave_to_spool(self, spool: Spool, totals: Amounts) -> None:
+    def _bill_for(self, totals: Amounts) -> Bill:
         bill = self.tally.bill(totals)
+        return replace(bill, call="record", key=record_key(self.key)) if self.unchecked else bill
+
+    def _leave_to_spool(self, spool: Spool, totals: Amounts) -> None:
+        bill = self._bill_for(totals)
         if self.unchecked:
+            # Work that goes on takes from the cap anew.
             spool.allowance.resize(self.key, totals)
-            bill = replace(bill, call="record", key=record_key(self.key))
-        spool.take_over(self._kept(totals))
+            self.room.size = totals
+        spool.take_over(self._kept(totals), bill)
         if any(totals.values()):
             self.log.lines[bill.key] = self.log.unanswered(bill)
         self.tally.covered, self.is_spooled, self._spooled = totals, True, None
@@ -263,19 +342,16 @@ class Scope:
 
     def _keep_unless_safe(self, totals: Amounts) -> None:
         with self.lock:
-            if (
-                self._spool
-                and not self.tally.is_safe(totals)
-                and self._spooled != self.tally.totals
-            ):
-                self._spooled = self.tally.totals
-                self._spool.keep(replace(self._kept(self._spooled), running=True))
+            if not self.tally.is_safe(totals) and self._spooled != self.tally.for_spool():
+                self._keep_running(self.tally.for_spool())
+
+    def _keep_running(self, totals: Amounts) -> bool:
+        self._spooled = totals
+        return bool(self._spool and self._spool.keep(replace(self._kept(totals), running=True)))
 
     def _kept(self, totals: Amounts) -> KeptBill:
-        began_at, releases = (
-            self._reserve.body["first_sent_at"],
-            self.unchecked or self.tally.releases,
-        )
+        began_at = self._reserve.body["first_sent_at"]
+        releases = self.unchecked or self.tally.releases or self.tally.takes_back
         return KeptBill(self.workspace, self.key, totals, began_at, releases, **self.log.details)
 
     def due(self) -> list[Bill]:
@@ -285,7 +361,7 @@ class Scope:
     def give_up(self, why: str) -> None:
         """Logs all that is counted and not known to be billed."""
         with self.lock:
-            self.tally.adopt_estimates()
+            self.tally.adopt(estimates=True)
             for bill in self.due():
                 if self._spool and bill.call == "report":
                     self._leave_to_spool(self._spool, self.tally.totals)
@@ -323,7 +399,7 @@ class Scope:
                     not self.unchecked and tally.totals != self._reported and tally.bills_at_once()
                 )
                 if self.unchecked:
-                    self._keep_unless_safe(tally.totals)
+                    self._keep_unless_safe(tally.for_spool())
                 elif not bills:
                     self._report_or_extend(now)
             if bills:
@@ -348,17 +424,17 @@ class Scope:
 
     def _report_or_extend(self, now: float) -> None:
         """Newer totals wait for no answer, which may be lost. Their report replaces that call."""
-        tally = self.tally
+        tally, totals = self.tally, self.tally.for_report()
         if self._asked_at is None:
-            is_needed = tally.totals != self._reported or now >= self._extend_at
+            is_needed = totals != self._reported or now >= self._extend_at
         else:
-            is_needed = tally.totals != tally.sent and now - self._asked_at > REPORT_SECONDS / 2
+            is_needed = totals != self._asked and now - self._asked_at > REPORT_SECONDS / 2
         self._owes_extension = not is_needed and now >= self._extend_at
         if is_needed:
-            self._asked_at, tally.sent = now, tally.totals
-            background().start(self._keep_open(tally.totals, now), self.send)
+            self._asked_at, self._asked = now, tally.begin_report()
+            background().start(self._keep_open(self._asked, now), self.send)
             if self._spool:
-                background().start(self._guard(tally.totals, now), self.send)
+                background().start(self._guard(tally.for_spool(), now), self.send)
 
     def _keep_open(self, totals: Amounts, now: float) -> Steps[None]:
         def is_wanted() -> bool:
@@ -447,9 +523,11 @@ class Scope:
                 self.log.lines[bill.key] = self.log.unanswered(bill)
         self.delayed, self.settlement, self.usage = [], answer, answer.usage
         if lost := self.tally.conclude(totals, answer):
-            self.unbilled.append(lost)
-            cause = "a meter had lost its limit" if answer else repr(answer)
-            LOG.error("gave up on work that may be unbilled: %r, after %s", lost, cause)
+            self._gave_up_on(lost, "a meter had lost its limit" if answer else repr(answer))
+
+    def _gave_up_on(self, bill: Bill, cause: str) -> None:
+        self.unbilled.append(bill)
+        LOG.error("gave up on work that may be unbilled: %r, after %s", bill, cause)
 
 
 def _is_open(reserved: Answer) -> bool:

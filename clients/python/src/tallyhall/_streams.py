@@ -1,6 +1,7 @@
 """Streams that keep a scope open until they end, fail, or are closed or dropped."""
 
 import asyncio
+import inspect
 import time
 from collections.abc import AsyncIterable, Awaitable, Callable, Iterable
 from typing import Any, Generic, Self, TypeVar
@@ -18,11 +19,9 @@ class _Stream(Generic[Chunk]):
         scope.add_stream()
         self._is_open = True
 
-    def _passed(self, chunk: Chunk) -> Chunk:
+    def _show(self, chunk: Chunk) -> object:
         self._scope.still_working()
-        if self._each:
-            self._each(chunk)
-        return chunk
+        return self._each and self._each(chunk)
 
     def _is_last_to_end(self) -> bool:
         was_open, self._is_open = getattr(self, "_is_open", False), False
@@ -42,6 +41,8 @@ class Stream(_Stream[Chunk]):
         each: Callable[[Chunk], object] | None,
         settle: Callable[[BaseException | None], None],
     ) -> None:
+        if inspect.iscoroutinefunction(each):
+            raise TypeError("each cannot be async, since this stream cannot await it")
         self._chunks, self._settle = iter(source), settle
         super().__init__(scope, source, each)
 
@@ -54,7 +55,8 @@ class Stream(_Stream[Chunk]):
         try:
             while self._scope.waits_for_room():
                 time.sleep(_GROWTH_POLL_SECONDS)
-            return self._passed(next(self._chunks))
+            self._show(chunk := next(self._chunks))
+            return chunk
         except BaseException as end:
             self._end(None if isinstance(end, StopIteration) else end)
             raise
@@ -92,7 +94,9 @@ class AsyncStream(_Stream[Chunk]):
             # The answer comes on another thread, which may outlive this loop.
             while self._scope.waits_for_room():  # noqa: ASYNC110
                 await asyncio.sleep(_GROWTH_POLL_SECONDS)
-            return self._passed(await anext(self._chunks))
+            if inspect.isawaitable(shown := self._show(chunk := await anext(self._chunks))):
+                await shown
+            return chunk
         except BaseException as end:
             await self._end(
                 end
@@ -107,8 +111,9 @@ class AsyncStream(_Stream[Chunk]):
     async def _end(self, failure: BaseException | None) -> None:
         try:
             # The `openai` package calls it `close`.
-            if close := getattr(self._source, "aclose", getattr(self._source, "close", None)):
-                await close()
+            close = getattr(self._source, "aclose", getattr(self._source, "close", None))
+            if close and inspect.isawaitable(closing := close()):
+                await closing
         finally:
             if self._is_last_to_end():
                 await self._settle(failure)

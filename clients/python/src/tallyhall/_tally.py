@@ -3,7 +3,7 @@
 import hashlib
 import time
 import uuid
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 
 from tallyhall._answers import MAX_AMOUNT, Amounts, Answer, Bill
@@ -24,13 +24,32 @@ def was_released(answer: Answer) -> bool:
     return answer.status == "conflict" and answer.hold in ("released", "expired")
 
 
+@dataclass(frozen=True)
+class CallShare:
+    """What one call of a model adds to its scope."""
+
+    counted: Amounts
+    estimated: Amounts
+    # The part of the estimate that its usage will hardly fall below.
+    least: Amounts
+
+
 class Tally:
     """The bill is a final report. Once the hold is gone or its key is old, the rest is recorded."""
 
     def __init__(self, log: ScopeLog, prices: Prices | None = None) -> None:
         self._log, self._prices = log, prices
+        self.exact: Amounts = dict.fromkeys(log.reserved, 0)
+        # The caller's estimates are totals. Those of models' calls come on top.
         self._estimates: Amounts = {}
-        self.totals: Amounts = dict.fromkeys(log.reserved, 0)
+        self._of_calls: Amounts = {}
+        self._least_of_calls: Amounts = {}
+        # What a bill carries: the exact totals, and no less than an earlier bill did.
+        self.totals: Amounts = self.exact
+        self._adopted: Amounts = self.exact
+        self._has_estimated = self._is_pledged = self._hold_has_ended = False
+        # Whether the hold must be released first, since its reports are above the bill.
+        self.takes_back = False
         self.counts = self.has_ended = self.releases = False
         # The totals that have been billed or given up on. None while an open hold needs its bill.
         self.covered: Amounts | None = self.totals
@@ -46,30 +65,75 @@ class Tally:
         """The machine may have been suspended since `asked_at`, with the answer unread."""
         if answer.hold == "open" or answer.status == "extended":
             self._seen_open_at = max(self._seen_open_at, asked_at)
+        elif answer.hold or answer.status in ("expired", "not_found"):
+            self._hold_has_ended = True
         if answer.status == "reported":
-            self._stored = _highest(self._stored, answer.amounts)
+            self._stored = highest(self._stored, answer.amounts)
         elif was_released(answer):
             self._stored = dict.fromkeys(self.totals, 0)
 
     def count(self, totals: Amounts, *, keeps_estimates: bool = False) -> None:
         """Exact totals, which never fall."""
         self._check(totals)
-        self.totals, self.counts = priced(self._prices, _highest(self.totals, totals)), True
-        if not keeps_estimates:
-            self._estimates = {m: n for m, n in self._estimates.items() if m not in totals}
+        self._set_exact(highest(self.exact, totals))
+        if self._has_estimated and not keeps_estimates:
+            self._estimates, self._of_calls, self._least_of_calls = (
+                {meter: n for meter, n in each.items() if meter not in totals}
+                for each in (self._estimates, self._of_calls, self._least_of_calls)
+            )
 
     def estimate(self, totals: Amounts) -> None:
         self._check(totals)
-        self._estimates, self.counts = {**self._estimates, **totals}, True
+        self._estimates = {**self._estimates, **totals}
+        self.counts = self._has_estimated = True
+
+    def revise(self, old: CallShare, new: CallShare) -> None:
+        exact = _replacing(self.exact, old.counted, new.counted)
+        of_calls = _replacing(self._of_calls, old.estimated, new.estimated)
+        self._check({m: exact.get(m, 0) + of_calls.get(m, 0) for m in {*new.counted, *of_calls}})
+        self._least_of_calls = _replacing(self._least_of_calls, old.least, new.least)
+        self._of_calls, self._has_estimated = of_calls, True
+        self._set_exact(exact)
+
+    def _set_exact(self, totals: Amounts) -> None:
+        self.exact, self.counts = priced(self._prices, totals), True
+        self.totals = highest(self.exact, self._adopted)
 
     def estimated(self) -> Amounts:
-        if not self._estimates:
+        if not self._has_estimated:
             return self.totals
-        return priced(self._prices, _highest(self.totals, self._estimates))
+        return self._with(highest(self.exact, self._estimates), self._of_calls)
 
-    def adopt_estimates(self) -> None:
-        """For a bill, after which exact totals can only add."""
-        self.totals, self._estimates = self.estimated(), {}
+    def _with(self, totals: Amounts, more: Amounts) -> Amounts:
+        return highest(priced(self._prices, _replacing(totals, {}, more)), self._adopted)
+
+    def adopt(self, *, estimates: bool) -> None:
+        """For a bill, which nothing can lower. So estimates wait until no usage can come."""
+        self.totals = self._adopted = self.estimated() if estimates else self.totals
+
+    def pledge(self) -> bool:
+        """The process may end, or a usage may come. From now on the open hold gets estimates."""
+        self._is_pledged = self._has_estimated and self._can_take_back()
+        return self._is_pledged
+
+    def _can_take_back(self) -> bool:
+        return self.covered is None and not (self.has_ended or self._hold_has_ended)
+
+    def for_spool(self) -> Amounts:
+        return self.estimated() if self._is_pledged else self.totals
+
+    def for_report(self) -> Amounts:
+        """A running report bills nothing while its hold is open, so it may carry more."""
+        if not (self._has_estimated and self._can_take_back()):
+            return self.totals
+        return (
+            self.estimated() if self._is_pledged else self._with(self.exact, self._least_of_calls)
+        )
+
+    def begin_report(self) -> Amounts:
+        totals = self.for_report()
+        self.sent = highest(self.sent, totals)
+        return totals
 
     def _check(self, totals: Amounts) -> None:
         if self.has_ended:
@@ -82,12 +146,13 @@ class Tally:
         if self._prices:
             if self._prices.meter in totals:
                 raise ValueError(f"{self._prices.meter} follows from the prices")
-            self._prices.cost(_highest(self.estimated(), totals))
+            self._prices.cost(highest(self.estimated(), totals))
 
     def end(self, *, succeeded: bool) -> None:
-        self.adopt_estimates()
+        self.adopt(estimates=True)
+        self.takes_back = self._can_take_back() and any(beyond(self.sent, self.totals).values())
         if succeeded and not self.counts:
-            self.totals = dict(self._log.reserved)
+            self.totals = self.exact = dict(self._log.reserved)
         self.releases = not (succeeded or self.counts)
         self.has_ended = True
 
@@ -96,7 +161,7 @@ class Tally:
 
     def is_safe(self, totals: Amounts) -> bool:
         """Whether these totals would be billed even if the process were killed."""
-        return not any(beyond(totals, _highest(self._stored, self.covered or {})).values())
+        return not any(beyond(totals, highest(self._stored, self.covered or {})).values())
 
     def bills_at_once(self) -> bool:
         """Whether new work needs a bill, since a running report could not keep it safe."""
@@ -105,7 +170,7 @@ class Tally:
     def next_totals(self) -> Amounts:
         """Those of the next bill. It leaves an old key, unless a report on that is in doubt."""
         if self._key_is_old() and not (self._next_record_key or self._pinned):
-            known = _highest(self._stored, self.covered or {})
+            known = highest(self._stored, self.covered or {})
             is_in_doubt = any(beyond(self.sent, known).values())
             if not is_in_doubt and any(beyond(self.totals, known).values()):
                 self.covered, self._next_record_key, self._first_sent_at = known, _new_key(), ""
@@ -124,7 +189,7 @@ class Tally:
             return totals, None
         if self._next_record_key:
             return self.begin_record(totals)
-        self.sent = _highest(self.sent, totals)
+        self.sent = highest(self.sent, totals)
         return totals, self.bill(totals)
 
     def begin_record(self, totals: Amounts) -> tuple[Amounts, Bill]:
@@ -168,8 +233,12 @@ def _new_key() -> str:
     return str(uuid.uuid4())
 
 
-def _highest(totals: Amounts, others: Amounts) -> Amounts:
+def highest(totals: Amounts, others: Amounts) -> Amounts:
     return {meter: max(total, others.get(meter, 0)) for meter, total in totals.items()}
+
+
+def _replacing(sums: Amounts, old: Amounts, new: Amounts) -> Amounts:
+    return {m: max(0, sums.get(m, 0) + new.get(m, 0) - old.get(m, 0)) for m in {**sums, **new}}
 
 
 def beyond(totals: Amounts, known: Amounts) -> Amounts:

@@ -27,5 +27,8 @@ class Tracing:
             if not answer and answer.status != "denied":
                 span.set_status(StatusCode.ERROR)
             return answer
+        except BaseException:
+            span.set_status(StatusCode.ERROR)
+            raise
         finally:
             span.end()

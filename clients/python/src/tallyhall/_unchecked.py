@@ -67,9 +67,15 @@ class Allowance:
             self._shares[key] = Counter(share)
             self._taken.update(share)
 
-    def give_back(self, key: str) -> None:
+    def raise_to(self, key: str, work: Amounts) -> None:
         with self._lock:
-            self._taken.subtract(self._shares.pop(key, {}))
+            self.resize(key, self._shares.get(key, Counter()) | Counter(work))
+
+    def give_back(self, key: str, up_to: Amounts | None = None) -> None:
+        """A share that is larger than a bill waits for its scope's next one."""
+        with self._lock:
+            if up_to is None or self._shares.get(key, Counter()) <= Counter(up_to):
+                self._taken.subtract(self._shares.pop(key, {}))
 
 
 class Denials:
@@ -83,7 +89,7 @@ class Denials:
         workspace, amounts = call.workspace, call.body.get("amounts", {})
         if answer.suspended or (answer.settings and answer.settings.suspended):
             self._close((workspace, None, None), math.inf, set())
-        elif call.op not in ("charge", "reserve", "check"):
+        elif call.op not in ("charge", "reserve", "check", "record"):
             return
         elif answer.status in ("denied", "no_limit"):
             wait = answer.retry_after_ms / 1000 if answer.retry_after_ms else math.inf

@@ -121,8 +121,13 @@ final class Call {
   }
 
   void giveUp() {
-    if (rejection != null) {
-      end(inDoubt() ? Refusals.inDoubtDespite(rejection) : rejection);
+    if (ended) {
+      return;
+    } else if (rejection != null && inDoubt()) {
+      listener.refusedInDoubt(rejection);
+      end(Refusals.inDoubtDespite(rejection));
+    } else if (rejection != null) {
+      end(rejection);
     } else if (inDoubt()) {
       end(Router.unknown("an attempt was under way, and no decision came in time"));
     } else {

@@ -24,6 +24,9 @@ public final class Resender {
      */
     void ended(Answer answer, boolean resent);
 
+    /** Just before a call in doubt ends {@code unknown}: how a later attempt was refused. */
+    default void refusedInDoubt(Answer refusal) {}
+
     /** Once this is false, no further attempt is made. */
     default boolean wantsResends() {
       return true;

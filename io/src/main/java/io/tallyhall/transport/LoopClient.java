@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class LoopClient implements AutoCloseable {
   private final Map<String, Connection> connections = new HashMap<>();
   private final Map<String, LocalNode> localNodes = new HashMap<>();
   private final ClusterPin pin;
+  private final CompletableFuture<List<String>> knownAtClose = new CompletableFuture<>();
   private boolean closed;
 
   /**
@@ -45,9 +47,10 @@ public final class LoopClient implements AutoCloseable {
     this(loop, channelType, settings, new ClusterPin(settings.seeds()));
   }
 
-  /** A client that follows a closed one, and keeps to its cluster. */
+  /** A client that follows a closed one, and keeps to its cluster and knows its nodes. */
   public LoopClient(EventLoop loop, Class<? extends SocketChannel> channelType, LoopClient former) {
     this(loop, channelType, former.settings, former.pin.copy());
+    var unused = former.knownAtClose.thenAcceptAsync(router::addNodes, loop);
   }
 
   private LoopClient(
@@ -105,6 +108,7 @@ public final class LoopClient implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    knownAtClose.complete(router.knownNodes());
     List.copyOf(connections.values()).forEach(Connection::close);
   }
 

@@ -42,6 +42,17 @@ final class Allowance {
     count(share, 1);
   }
 
+  synchronized void raiseTo(String key, Amounts work) {
+    resize(key, work.atLeast(shares.getOrDefault(key, Amounts.NONE)));
+  }
+
+  /** A share that is larger than a bill waits for its scope's next one. */
+  synchronized void billed(String key, Amounts totals) {
+    if (shares.getOrDefault(key, Amounts.NONE).beyond(totals).isZero()) {
+      giveBack(key);
+    }
+  }
+
   synchronized void giveBack(String key) {
     Amounts share = shares.remove(key);
     if (share != null) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Denials {
   private static final int MAX_CUSTOMERS = 100_000;
   private static final long MIN_CLOSED_MS = 60_000;
+  private static final Set<Op> DECIDING = Set.of(Op.CHARGE, Op.RESERVE, Op.CHECK, Op.RECORD);
 
   /** Stands for a denial that named no meter, which any allowed call ends. */
   private static final String ANY_METER = "";
@@ -45,8 +46,7 @@ final class Denials {
       } else if (request instanceof ReadWorkspace read) {
         suspend(read.workspace());
       }
-    } else if (request instanceof Decide call
-        && (call.op() == Op.CHARGE || call.op() == Op.RESERVE || call.op() == Op.CHECK)) {
+    } else if (request instanceof Decide call && DECIDING.contains(call.op())) {
       decided(call, answer);
     }
   }

@@ -17,6 +17,7 @@ final class Fallback {
   final long waitMs;
   volatile boolean unchecked;
   volatile boolean hasTakenOver;
+  volatile boolean wasRefusedInDoubt;
   private final Spool spool;
   private final Decide reserve;
   private Amounts safe = Amounts.NONE;
@@ -29,22 +30,31 @@ final class Fallback {
   }
 
   void startUncheckedIfAllowed() {
-    unchecked = take(reserve.amounts());
+    unchecked = !wasRefusedInDoubt && take(reserve.amounts());
   }
 
   boolean take(Amounts more) {
     return !spool.denials.isClosed(reserve) && spool.allowance.take(reserve.key(), more);
   }
 
+  void countAgainstCap(Amounts work) {
+    spool.allowance.raiseTo(reserve.key(), work);
+  }
+
   Future<?> guard(ClientThread thread, WorkTally tally, Amounts sent) {
-    return thread.after(GUARD_MS, () -> keepUnlessSafe(sent, tally.totals()));
+    return thread.after(GUARD_MS, () -> keepUnlessSafe(sent, tally.forSpool()));
   }
 
   synchronized void keepUnlessSafe(Amounts sent, Amounts totals) {
     if (!sent.beyond(safe).isZero() && !totals.beyond(spooled).isZero()) {
-      spooled = totals;
-      spool.keep(new KeptBill(reserve, totals, unchecked, /* running= */ true));
+      var unused = keep(totals);
     }
+  }
+
+  /** Gives false if the spool did not take it. */
+  synchronized CompletableFuture<Boolean> keep(Amounts totals) {
+    spooled = totals;
+    return spool.keep(new KeptBill(reserve, totals, unchecked, /* running= */ true));
   }
 
   synchronized void heard(Decision decision) {
@@ -60,15 +70,15 @@ final class Fallback {
     spool.allowance.giveBack(reserve.key());
   }
 
-  synchronized CompletableFuture<Void> takeOver(Amounts totals, boolean releases) {
-    // The spool's newest file must not be replaced by one with less.
-    safe = totals.map((meter, total) -> Math.max(total, spooled.get(meter)));
+  synchronized CompletableFuture<Void> takeOver(Amounts totals, boolean releases, Decide bill) {
+    safe = totals;
     spooled = Amounts.NONE;
     hasTakenOver = true;
     if (unchecked) {
       spool.allowance.resize(reserve.key(), safe);
     }
-    return spool.takeOver(new KeptBill(reserve, safe, unchecked || releases, /* running= */ false));
+    KeptBill kept = new KeptBill(reserve, safe, unchecked || releases, /* running= */ false);
+    return spool.takeOver(kept, new Bill(bill, reserve));
   }
 
   private void madeSafe(Amounts totals) {

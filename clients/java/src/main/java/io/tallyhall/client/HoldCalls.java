@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One scope's calls, each traced under the caller that opened it. */
 record HoldCalls(TallyhallClient client, @Nullable CallTracer tracer) {
-  /** With a wait above 0, it is left in doubt after that. */
-  CompletableFuture<Decision> reserve(Decide reserve, long waitMs) {
+  /** With a fallback, it is left in doubt after that one's wait. */
+  CompletableFuture<Decision> reserve(Decide reserve, @Nullable Fallback fallback) {
     return traced(
-        reserve, it -> waitMs == 0 ? client.reserveForHold(it) : client.reserveWithin(it, waitMs));
+        reserve,
+        it -> fallback == null ? client.reserveForHold(it) : client.reserveWithin(it, fallback));
   }
 
   CompletableFuture<Decision> decide(Decide call) {

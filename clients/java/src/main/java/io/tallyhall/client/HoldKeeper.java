@@ -48,7 +48,9 @@ final class HoldKeeper {
   private long extendAtMs = Long.MAX_VALUE;
   private long abandonedAtMs = Long.MIN_VALUE;
   private boolean isAbandoned;
+  private boolean callerHasGone;
   private boolean resting;
+  private volatile boolean pledgeHadNoAnswer;
 
   private final Room room;
 
@@ -71,7 +73,7 @@ final class HoldKeeper {
   void open() {
     long sentMs = nowMs();
     calls
-        .reserve(reserve, fallback == null ? 0 : fallback.waitMs)
+        .reserve(reserve, fallback)
         .thenCompose(decision -> opener.confirm(decision, sentMs, 0))
         .thenCompose(decision -> begin(decision, sentMs))
         .thenCompose(
@@ -98,40 +100,52 @@ final class HoldKeeper {
       return completedFuture(decision);
     }
     long untilMs = ClientThread.nowMs() + reserve.ttlMs();
-    return WorkBiller.pursue(calls, reserve.asFinishOnly(), untilMs)
+    return WorkBiller.pursue(client, () -> calls.decide(reserve.asFinishOnly()), untilMs)
         .whenComplete((last, failure) -> client.scopes.followUps.release());
   }
 
   void use(String meter, long amount) {
     count(() -> tally.use(meter, amount), amount > 0, true);
+    checkNotStopped();
   }
 
   void estimate(Amounts totals) {
     count(() -> tally.estimate(totals), !totals.isZero(), true);
+    checkNotStopped();
   }
 
   void set(Amounts totals) {
     count(() -> tally.set(totals), !totals.isZero(), false);
   }
 
-  private void count(Runnable change, boolean hasWork, boolean goesOn) {
+  void revise(CallShare old, CallShare next, boolean makesRoom) {
+    count(() -> tally.revise(old, next), true, makesRoom);
+  }
+
+  private void count(Runnable change, boolean hasWork, boolean makesRoom) {
     synchronized (this) {
       change.run();
       stillWorking(0);
       wakeIfOwing();
-      if (goesOn) {
+      if (makesRoom) {
         makeRoom();
       }
+      countAgainstCap();
     }
     if (hasWork && client.scopes.billsEachUse) {
       client.scopes.bill(List.of(this));
     }
-    if (goesOn) {
-      checkNotStopped();
+  }
+
+  /** Work that is done counts against the cap even if it must not be stopped. */
+  private void countAgainstCap() {
+    if (fallback != null && fallback.unchecked && !tally.estimated().beyond(room.size).isZero()) {
+      room.size = room.size.atLeast(tally.estimated());
+      fallback.countAgainstCap(room.size);
     }
   }
 
-  private void checkNotStopped() {
+  void checkNotStopped() {
     RefusedException reason = stop;
     if (reason != null) {
       throw reason.again();
@@ -177,36 +191,50 @@ final class HoldKeeper {
   }
 
   private void grow(Amounts wanted) {
-    if (resting) {
-      // Its hold has been billed, and the client's thread may have ended.
-      if (room.isShort()) {
-        stop("its hold has ended", new Answer.Closed(Status.EXPIRED, false));
-      }
-      return;
+    // While it rests, the client's thread may have ended. Further work wakes it.
+    if (!resting) {
+      CompletableFuture<Void> growth = new CompletableFuture<>();
+      room.growth = growth;
+      long waitMs = Math.min(GROWTH_MS, fallback == null ? GROWTH_MS : fallback.waitMs);
+      askForRoom(wanted, waitMs)
+          .thenCompose(decision -> endGrowth(wanted, decision, GROWTH_MS - waitMs))
+          .whenComplete((nothing, failure) -> growth.complete(null));
     }
-    Amounts totals = tally.totals();
-    Decide report = opener.keepOpen(totals).growingTo(wanted);
-    long withinMs = Math.min(GROWTH_MS, fallback == null ? GROWTH_MS : fallback.waitMs);
-    CompletableFuture<Void> growth = new CompletableFuture<>();
-    room.growth = growth;
-    biller.key.sent(totals);
-    calls
-        .decideWithin(report, withinMs)
-        .thenAccept(decision -> endGrowth(wanted, decision))
-        .whenComplete((nothing, failure) -> growth.complete(null));
   }
 
-  private synchronized void endGrowth(Amounts wanted, Decision decision) {
+  private CompletableFuture<Decision> askForRoom(Amounts wanted, long withinMs) {
+    Amounts totals = tally.reporting(tally.forReport());
+    biller.key.sent(totals);
+    return calls
+        .decideWithin(opener.keepOpen(totals).growingTo(wanted), withinMs)
+        .thenCompose(
+            it -> {
+              tally.heard(it);
+              if (it.status() != Status.REPORTED || it.holdIsOpen() || tally.ended.isDone()) {
+                return completedFuture(it);
+              }
+              // Nothing is held any more, and that report is billed. The limits say if more fits.
+              Decide check = Decide.check(reserve.workspace(), wanted.beyond(totals));
+              return calls.decideWithin(check.by(reserve.party()), withinMs);
+            });
+  }
+
+  private synchronized CompletableFuture<Void> endGrowth(
+      Amounts wanted, Decision decision, long leftMs) {
     boolean goesOn = !tally.ended.isDone();
+    boolean isAway = goesOn && decision.isUndecided();
     boolean hasGrown =
         decision.answer() instanceof Answer.Reported reported
             ? Boolean.TRUE.equals(reported.grown())
-            : goesOn && decision.isUndecided() && takesFromCap(wanted);
-    if (goesOn && !hasGrown && room.isShort()) {
+            : decision.allowed() || (isAway && takesFromCap(wanted));
+    if (isAway && !hasGrown && leftMs > 0) {
+      return askForRoom(wanted, leftMs).thenCompose(last -> endGrowth(wanted, last, 0));
+    } else if (goesOn && !hasGrown && room.isShort()) {
       stop("its hold cannot grow", decision.answer());
     }
     room.endGrowth(hasGrown ? wanted : null);
     makeRoom();
+    return completedFuture(null);
   }
 
   private synchronized void stop(String why, Answer answer) {
@@ -238,14 +266,67 @@ final class HoldKeeper {
 
   /** Ends when there is a settlement, which is {@code unknown} after one timeout. */
   synchronized CompletableFuture<?> end(boolean succeeded) {
-    tally.end(succeeded);
+    if (tally.end(succeeded) && isUnchecked()) {
+      biller.billAgain();
+    }
     biller.logIfWaiting();
     return CompletableFuture.anyOf(billNow(), biller.stalled);
   }
 
+  /**
+   * The work keeps its hold. But nobody waits for it, so it may be dropped even if it never counts.
+   */
+  synchronized void outlastCaller() {
+    callerHasGone = true;
+    stillWorking(0);
+  }
+
+  /** For a close or an exit. Estimates stay on the open hold, which bills them if it expires. */
+  synchronized CompletableFuture<Void> makeLastBill() {
+    if (!tally.pledge()) {
+      return billNow();
+    }
+    Amounts totals = tally.reporting(tally.forReport());
+    if (isUnchecked() || pledgeHadNoAnswer) {
+      return keepOrLog(totals, "the cluster is away");
+    }
+    biller.key.sent(totals);
+    long withinMs = fallback == null ? Long.MAX_VALUE : Fallback.BILL_MS;
+    return WorkBiller.onCappedMeters(
+            opener.keepOpen(totals), it -> calls.decideWithin(it, withinMs))
+        .thenCompose(
+            it -> {
+              tally.heard(it);
+              pledgeHadNoAnswer = it.isUndecided() && client.scopes.billsEachUse;
+              if (tally.ended.isDone() || !(it.isUndecided() || it.status() == Status.REPORTED)) {
+                return billNow();
+              }
+              return it.isUndecided() ? keepOrLog(totals, it.answer()) : completedFuture(null);
+            });
+  }
+
+  private CompletableFuture<Void> keepOrLog(Amounts totals, Object cause) {
+    return (fallback == null ? completedFuture(false) : fallback.keep(totals))
+        .thenAccept(
+            isKept -> {
+              if (!isKept) {
+                client.scopes.giveUp(biller.billFor(totals), cause);
+              }
+            });
+  }
+
+  /** The hold has ended, so they could not be taken back if the usage came after all. */
+  synchronized void logUnsafeEstimates() {
+    if (tally.awaitsUsage() && tally.forReport().equals(tally.totals()) && !isUnchecked()) {
+      Bill bill = biller.billFor(tally.estimated());
+      client.scopes.log(
+          System.Logger.Level.WARNING, "the exit may cut off ", bill, "its hold ended");
+    }
+  }
+
   /** Ends when the totals so far are billed or logged. The work may go on. */
-  synchronized CompletableFuture<Void> billNow() {
-    tally.adoptEstimates();
+  private synchronized CompletableFuture<Void> billNow() {
+    tally.adopt(isAbandoned);
     if (biller.onlyLogs) {
       biller.logOwed("an earlier bill had no answer");
       return completedFuture(null);
@@ -266,6 +347,8 @@ final class HoldKeeper {
     }
     if (isUnchecked()) {
       log.startedUnchecked();
+      // A refusal closes the customer, however late it comes.
+      calls.decideWithin(reserve, Long.MAX_VALUE);
       lookBy(nowMs() + LOOK_MS);
     }
     return biller.addUsage(decision, decision.holdIsOpen() ? reserve.ttlMs() / 3 : Long.MAX_VALUE);
@@ -273,11 +356,11 @@ final class HoldKeeper {
 
   private synchronized void look() {
     long nowMs = nowMs();
-    Amounts totals = tally.totals();
+    Amounts totals = tally.forReport();
     boolean changed = !totals.equals(reported);
     if (nextLook == null) {
       return;
-    } else if (isAbandoned || (tally.counts() && nowMs >= abandonedAtMs)) {
+    } else if (isAbandoned || ((tally.counts() || callerHasGone) && nowMs >= abandonedAtMs)) {
       isAbandoned = true;
       stop(
           "it counted nothing for too long; all that it counted is billed",
@@ -285,7 +368,7 @@ final class HoldKeeper {
       billNow();
       return;
     } else if (fallback != null && fallback.unchecked) {
-      fallback.keepUnlessSafe(totals, totals);
+      fallback.keepUnlessSafe(tally.forSpool(), tally.forSpool());
       lookAt(nowMs + LOOK_MS);
       return;
     } else if (changed && biller.billsAtOnce()) {
@@ -306,9 +389,9 @@ final class HoldKeeper {
 
   private void ask(Decide call, Asked asked) {
     awaited = asked;
-    biller.key.sent(asked.totals);
+    biller.key.sent(tally.reporting(asked.totals));
     if (fallback != null) {
-      fallback.guard(client.thread, tally, asked.totals);
+      fallback.guard(client.thread, tally, tally.forSpool());
     }
     WorkBiller.onCappedMeters(call, each -> calls.decideWhile(each, () -> awaits(asked)))
         .thenAccept(decision -> heard(call, asked, decision));
@@ -320,6 +403,7 @@ final class HoldKeeper {
 
   private synchronized void heard(Decide call, Asked asked, Decision decision) {
     awaited = awaits(asked) ? null : awaited;
+    tally.heard(decision);
     if (fallback != null) {
       fallback.heard(decision);
     }
@@ -359,6 +443,10 @@ final class HoldKeeper {
     long dueAtMs = extendAtMs;
     extendAtMs = Long.MAX_VALUE;
     CompletableFuture<Void> billed = biller.bill();
+    if (isUnchecked()) {
+      // Work that goes on takes from the cap anew.
+      room.size = tally.totals();
+    }
     if (dueAtMs != Long.MAX_VALUE && !tally.failedWithoutWork()) {
       extendUntil(CompletableFuture.anyOf(billed, biller.stalled), dueAtMs);
     }
@@ -381,8 +469,12 @@ final class HoldKeeper {
     }
   }
 
+  private boolean isOwing() {
+    return biller.owes() || (!tally.ended.isDone() && (tally.awaitsUsage() || room.growth != null));
+  }
+
   private void wakeIfOwing() {
-    if (resting && biller.owes()) {
+    if (resting && isOwing()) {
       resting = false;
       client.scopes.add(this, false);
       lookBy(nowMs() + LOOK_MS);
@@ -390,7 +482,7 @@ final class HoldKeeper {
   }
 
   private synchronized void restUnlessOwing() {
-    resting = !biller.owes();
+    resting = !isOwing();
     if (resting) {
       client.scopes.remove(this);
     } else {

@@ -57,21 +57,51 @@ record KeptBill(Decide scope, Amounts totals, boolean unchecked, boolean running
     return bill.settle(send);
   }
 
+  static String workspaceIn(String text) {
+    try {
+      return parse(text).scope.workspace();
+    } catch (IllegalArgumentException | ClassCastException | DateTimeException e) {
+      return "";
+    }
+  }
+
+  /** A meter without a limit keeps the bill refused, but holds up no other. */
   private CompletableFuture<Decision> settle(Send send) {
-    // An unchecked scope's reserve may have made a hold, or may still be on its way.
-    Decide first =
-        unchecked
-            ? Decide.release(scope.workspace(), scope.key()).firstSentAt(System.currentTimeMillis())
-            : dated(
-                running
-                    ? Decide.report(scope.workspace(), scope.key(), totals, 1)
-                    : Decide.finalReport(scope.workspace(), scope.key(), totals));
-    return send.apply(first)
+    return (unchecked ? release(send) : report(send))
         .thenCompose(
-            it ->
-                (unchecked ? it.isSettled() : it.holdIsGone())
-                    ? record(scope.key(), totals.withoutZeros(), send)
-                    : completedFuture(it));
+            it -> {
+              String lost = it.answer() instanceof Answer.Refused no ? no.meter() : null;
+              Amounts others = totals.map((meter, total) -> meter.equals(lost) ? 0 : total);
+              return others.equals(totals) || others.isZero()
+                  ? completedFuture(it)
+                  : new KeptBill(scope, others, unchecked, running).settle(send).thenApply(d -> it);
+            });
+  }
+
+  /** An unchecked scope's reserve may have made a hold, or may still be on its way. */
+  private CompletableFuture<Decision> release(Send send) {
+    Decide release = Decide.release(scope.workspace(), scope.key());
+    return send.apply(release.firstSentAt(System.currentTimeMillis()))
+        .thenCompose(
+            it -> {
+              if (it.status() == Status.CONFLICT) {
+                return report(send);
+              }
+              return it.isSettled() ? record(send) : completedFuture(it);
+            });
+  }
+
+  private CompletableFuture<Decision> report(Send send) {
+    Decide report =
+        running
+            ? Decide.report(scope.workspace(), scope.key(), totals, 1)
+            : Decide.finalReport(scope.workspace(), scope.key(), totals);
+    return send.apply(dated(report))
+        .thenCompose(it -> it.holdIsGone() ? record(send) : completedFuture(it));
+  }
+
+  private CompletableFuture<Decision> record(Send send) {
+    return record(scope.key(), totals.withoutZeros(), send);
   }
 
   /** A key that has other totals of the scope passes the rest on to its own record key. */
@@ -82,7 +112,10 @@ record KeptBill(Decide scope, Amounts totals, boolean unchecked, boolean running
     String key = RecordKey.of(after);
     return send.apply(dated(Bill.record(scope, key, rest)))
         .thenCompose(
-            it -> it.status() == Status.MISMATCH ? passOn(key, rest, send) : completedFuture(it));
+            it ->
+                it.status() == Status.MISMATCH || it.status() == Status.VOIDED
+                    ? passOn(key, rest, send)
+                    : completedFuture(it));
   }
 
   private CompletableFuture<Decision> passOn(String key, Amounts rest, Send send) {
@@ -90,8 +123,13 @@ record KeptBill(Decide scope, Amounts totals, boolean unchecked, boolean running
         .thenCompose(
             it ->
                 it.answer() instanceof Answer.Found found
-                    ? record(key, rest.beyond(found.amounts()).withoutZeros(), send)
+                    ? record(key, rest.beyond(recordedBy(found)).withoutZeros(), send)
                     : completedFuture(it));
+  }
+
+  /** Only a record has billed this scope's work. Any other call has merely taken the key. */
+  private static Amounts recordedBy(Answer.Found found) {
+    return found.hold() == null && !found.committed().isEmpty() ? found.amounts() : Amounts.NONE;
   }
 
   /** Until its keys may be forgotten, it needs no time, which any restore would refuse. */

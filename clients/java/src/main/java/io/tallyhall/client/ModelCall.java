@@ -3,7 +3,8 @@ package io.tallyhall.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhall.api.Amounts;
-import java.util.Map;
+import io.tallyhall.api.Rules;
+import java.util.regex.Pattern;
 
 /**
  * One call of a model within a scope, which may have several, also at once. Its exact usage comes
@@ -15,49 +16,91 @@ public final class ModelCall {
   private static final String CACHED = "cached_tokens";
   private static final String OUTPUT = "output_tokens";
   private static final int BYTES_PER_TOKEN = 4;
+  private static final Pattern WORD = Pattern.compile("\\S+");
 
-  private final Reservation hold;
+  private final HoldKeeper keeper;
+  private CallShare share = CallShare.NONE;
+  private long input;
+  private long cached;
+  private long output;
+
+  /** The text that no usage has counted yet. */
   private long bytes;
-  private Amounts exact = Amounts.NONE;
-  private Amounts estimated = Amounts.NONE;
+
+  private long pieces;
+  private long chunks;
+  private boolean hasInput;
+  private boolean inputIsFinal;
+  private boolean outputIsCurrent;
+  private boolean hasTextSinceUsage;
 
   /** Make it once the model has taken the call. */
   public ModelCall(Reservation hold, String prompt) {
-    this.hold = hold;
-    estimate(INPUT, tokensIn(prompt.getBytes(UTF_8).length));
+    keeper = hold.keeper;
+    input = tokensIn(prompt.getBytes(UTF_8).length);
+    count(true);
   }
 
   /** Estimates a piece of the reply. Throws {@link RefusedException} if the work must stop. */
-  public void heard(String output) {
-    long before = tokensIn(bytes);
-    bytes += output.getBytes(UTF_8).length;
-    estimate(OUTPUT, tokensIn(bytes) - before);
+  public synchronized void heard(String text) {
+    if (text.isEmpty()) {
+      return;
+    }
+    bytes += text.getBytes(UTF_8).length;
+    pieces += Math.max(1, WORD.matcher(text).results().count());
+    chunks++;
+    hasTextSinceUsage = true;
+    outputIsCurrent = false;
+    count(true);
+    keeper.checkNotStopped();
   }
 
-  /** The call's exact totals replace its estimates. The input includes what was cached. */
-  public void used(long input, long cached, long output) {
-    synchronized (hold) {
-      Amounts totals = hold.totals();
-      Amounts pending = hold.estimated().beyond(totals);
-      long apart = totals.has(CACHED) ? Math.min(cached, input) : 0;
-      Amounts usage = Amounts.of(Map.of(INPUT, input - apart, OUTPUT, output)).atLeast(exact);
-      usage = apart > 0 ? usage.atLeast(Amounts.of(CACHED, apart)) : usage;
-      Amounts sums = usage.map((kind, n) -> totals.get(kind) + n - exact.get(kind));
-      Amounts others = sums.map((kind, n) -> Math.max(0, pending.get(kind) - estimated.get(kind)));
-      exact = usage;
-      estimated = Amounts.NONE;
-      hold.set(sums);
-      if (!others.isZero()) {
-        hold.estimate(sums.map((kind, n) -> n + others.get(kind)));
-      }
+  /**
+   * The call's totals replace its estimates. The input includes what was cached. If no text was
+   * {@link #heard}, the reply is whole, and this throws as that does.
+   */
+  public synchronized void used(long inputTokens, long cachedTokens, long outputTokens) {
+    Rules.checkAmount(INPUT, inputTokens);
+    Rules.checkAmount(CACHED, cachedTokens);
+    Rules.checkAmount(OUTPUT, outputTokens);
+    // A zero says nothing, nor does an output that stands still while text comes.
+    if (outputTokens > 0 && outputTokens != output) {
+      output = outputTokens;
+      bytes = pieces = 0;
+      outputIsCurrent = true;
+    } else if (outputTokens > 0) {
+      outputIsCurrent = !hasTextSinceUsage;
+    }
+    hasTextSinceUsage = false;
+    cached = cachedTokens > 0 ? cachedTokens : cached;
+    if (inputTokens > 0) {
+      // Servers that give a usage in every chunk may name the cached part only in the last.
+      inputIsFinal = !hasInput && outputTokens > 1 && chunks != 1;
+      input = inputTokens;
+      hasInput = true;
+    }
+    count(false);
+    if (chunks == 0) {
+      keeper.checkNotStopped();
     }
   }
 
-  private void estimate(String kind, long more) {
-    synchronized (hold) {
-      estimated = estimated.atLeast(Amounts.of(kind, estimated.get(kind) + more));
-      hold.estimate(Amounts.of(kind, hold.estimated().get(kind) + more));
-    }
+  private void count(boolean makesRoom) {
+    long apart = hasInput && keeper.reserve.amounts().has(CACHED) ? Math.min(cached, input) : 0;
+    long unsure = outputIsCurrent ? 0 : tokensIn(bytes);
+    boolean isFinal = apart > 0 || (inputIsFinal && !hasTextSinceUsage);
+    Amounts prompt = Amounts.of(INPUT, input - apart);
+    Amounts counted = Amounts.of(CACHED, apart).withoutZeros().atLeast(Amounts.of(OUTPUT, output));
+    Amounts estimated = Amounts.of(OUTPUT, unsure);
+    // Smaller pieces are probably parts of tokens.
+    long least = bytes > 3 * pieces ? Math.min(pieces, unsure) : 0;
+    CallShare next =
+        new CallShare(
+            isFinal ? counted.atLeast(prompt) : counted,
+            isFinal ? estimated : estimated.atLeast(prompt),
+            Amounts.of(OUTPUT, least));
+    keeper.revise(share, next, makesRoom);
+    share = next;
   }
 
   private static long tokensIn(long textBytes) {

@@ -88,7 +88,7 @@ final class OpenScopes {
 
   /** The wait is bounded, since an exit may have been called for on the very thread that bills. */
   void bill(List<HoldKeeper> keepers) {
-    List<CompletableFuture<Void>> bills = keepers.stream().map(HoldKeeper::billNow).toList();
+    List<CompletableFuture<Void>> bills = keepers.stream().map(HoldKeeper::makeLastBill).toList();
     if (!thread.isCurrent()) {
       ClientThread.await(bills, longestBillMs);
       IntStream.range(0, bills.size())
@@ -105,16 +105,20 @@ final class OpenScopes {
 
   /** Says whether the bill has any work. */
   boolean log(Level level, String action, Bill bill, Object cause) {
-    String message = action + "work that may be unbilled: " + bill + ", after " + cause;
     if (bill.call().amounts().isZero()) {
       return false;
-    } else if (exiting) {
-      // Logging has an exit hook too, and may have shut down already.
-      System.err.println("tallyhall: " + message);
-    } else {
-      System.getLogger("tallyhall").log(level, message);
     }
+    log(level, action + "work that may be unbilled: " + bill, cause);
     return true;
+  }
+
+  void log(Level level, String message, Object cause) {
+    if (exiting) {
+      // Logging has an exit hook too, and may have shut down already.
+      System.err.println("tallyhall: " + message + ", after " + cause);
+    } else {
+      System.getLogger("tallyhall").log(level, message + ", after " + cause);
+    }
   }
 
   private void exit() {
@@ -124,6 +128,7 @@ final class OpenScopes {
     bill(owing());
     // For work that ended meanwhile.
     bill(owing());
+    owing().forEach(HoldKeeper::logUnsafeEstimates);
   }
 
   private void letWorkEnd() {

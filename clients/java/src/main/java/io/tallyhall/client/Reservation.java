@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Reservation {
   private final TallyhallClient client;
-  private final HoldKeeper keeper;
+  final HoldKeeper keeper;
   private final Decision reserved;
 
   /** The work, and each stream that it has returned. */
@@ -103,7 +103,7 @@ public final class Reservation {
 
   /** The exact totals so far, with any money. */
   public Amounts totals() {
-    return keeper.tally.totals();
+    return keeper.tally.exact();
   }
 
   /** What would be billed if the work ended now. */
@@ -216,7 +216,7 @@ public final class Reservation {
     result.whenComplete(
         (value, failure) -> {
           if (!hasReturned.get()) {
-            keeper.billNow();
+            keeper.outlastCaller();
           }
         });
     keeper

@@ -21,16 +21,17 @@ final class Room {
   }
 
   boolean isShort() {
-    return !step.map((meter, n) -> n > 0 && left(meter) < 0 ? 1 : 0).isZero();
+    return !step.isZero() && !need.beyond(size).isZero();
   }
 
   /** Half a step early. After a refusal, only once more, when the room has run out. */
   @Nullable Amounts wanted() {
-    if (step.isEmpty() || growth != null || (wasRefused && !isShort())) {
+    if (step.isEmpty() || growth != null) {
       return null;
     }
-    Amounts due = step.map((meter, n) -> n > 0 && 2 * left(meter) < n ? need.get(meter) + n : 0);
-    return due.isZero() ? null : priced.apply(size.atLeast(need).atLeast(due));
+    Amounts due =
+        step.map((it, n) -> n > 0 && 2 * left(it) < (wasRefused ? 0 : n) ? need.get(it) + n : 0);
+    return due.isZero() && !isShort() ? null : priced.apply(size.atLeast(need).atLeast(due));
   }
 
   void endGrowth(@Nullable Amounts grown) {

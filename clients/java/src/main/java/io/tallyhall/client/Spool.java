@@ -5,14 +5,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallyhall.api.Answer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +29,10 @@ final class Spool {
   private static final long PAUSE_MS = 1_000;
   private static final long SCAN_MS = 2_000;
 
-  private record Due(String text, @Nullable Path file, String key) {}
+  /**
+   * @param own of a scope in this process, which may have a share of the cap
+   */
+  private record Due(String text, @Nullable Path file, @Nullable KeptBill own) {}
 
   final Allowance allowance;
   final Denials denials = new Denials();
@@ -37,30 +44,38 @@ final class Spool {
   /** The newest file of each open scope. */
   private final Map<String, Path> newest = new HashMap<>();
 
-  private final Queue<Due> queue = new ArrayDeque<>();
+  /** Workspaces take turns, so that one which is away delays no other for long. */
+  private final Map<String, Queue<Due>> queues = new LinkedHashMap<>();
+
+  /** When each refused bill of this process is tried again. */
+  private final Map<Due, Long> retryAtMs = new HashMap<>();
+
+  /** The bills that only this process has. */
+  private final Map<Due, Bill> unstored = new ConcurrentHashMap<>();
+
+  private final BiConsumer<String, Object> log;
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private int workers;
   private boolean closing;
   private volatile boolean closed;
 
-  Spool(Unchecked settings, KeptBill.Send send) {
+  Spool(Unchecked settings, KeptBill.Send send, BiConsumer<String, Object> log) {
     this.settings = settings;
     this.send = send;
+    this.log = log;
     allowance = new Allowance(settings.atMost());
-    folder = settings.folder() == null ? null : new SpoolFolder(settings.folder());
-    thread = new ScheduledThreadPoolExecutor(1, Spool::newDaemon);
-    // It is never shut down, since work may outlive its client.
-    thread.setKeepAliveTime(SCAN_MS, MILLISECONDS);
-    thread.allowCoreThreadTimeOut(true);
+    Path path = settings.folder();
+    folder = path == null ? null : new SpoolFolder(path, newThread(), log);
+    thread = newThread();
   }
 
   void start() {
     thread.execute(this::watch);
   }
 
-  /** In place of the scope's earlier bill. */
-  void keep(KeptBill bill) {
-    thread.execute(() -> store(bill));
+  /** In place of the scope's earlier bill. Gives false if the spool did not take it. */
+  CompletableFuture<Boolean> keep(KeptBill bill) {
+    return CompletableFuture.supplyAsync(() -> store(bill), thread);
   }
 
   void drop(String key) {
@@ -68,85 +83,130 @@ final class Spool {
   }
 
   /** Ends when the bill is stored. */
-  CompletableFuture<Void> takeOver(KeptBill bill) {
-    String key = bill.scope().key();
+  CompletableFuture<Void> takeOver(KeptBill kept, Bill bill) {
     return CompletableFuture.runAsync(
         () -> {
-          store(bill);
-          add(new Due(bill.text(), newest.remove(key), key));
+          boolean isStored = store(kept);
+          Due due = new Due(kept.text(), newest.remove(kept.scope().key()), kept);
+          if (!isStored) {
+            unstored.put(due, bill);
+          }
+          add(due);
         },
         thread);
   }
 
-  /** What is not settled in that time stays in the spool. */
-  void close(long withinMs) {
+  /** What is not settled in that time stays in the spool. Gives the bills that it does not have. */
+  List<Bill> close(long withinMs) {
     thread.execute(
         () -> {
           closing = true;
           noteIfDrained();
         });
-    ClientThread.await(List.of(drained), withinMs);
+    ClientThread.await(
+        folder == null ? List.of(drained) : List.of(drained, folder.synced()), withinMs);
     closed = true;
+    return List.copyOf(unstored.values());
   }
 
-  private void store(KeptBill bill) {
+  private boolean store(KeptBill bill) {
     if (bill.totals().isZero()) {
-      return;
+      return true;
     }
     try {
+      String key = bill.scope().key();
       if (folder == null) {
         requireNonNull(settings.function()).accept(bill.text());
       } else {
-        delete(newest.put(bill.scope().key(), folder.write(bill.text())));
+        newest.put(key, folder.write(bill.text(), newest.get(key)));
       }
+      return true;
     } catch (IOException | RuntimeException e) {
-      log("the spool did not take a bill: " + bill.text(), e);
+      log.accept("the spool did not take a bill: " + bill.text(), e);
+      return false;
     }
   }
 
   private void delete(@Nullable Path file) {
-    if (folder != null && file != null) {
+    if (folder != null) {
       folder.delete(file);
     }
   }
 
   private void watch() {
-    if (folder != null && !closing) {
-      thread.schedule(this::watch, SCAN_MS, MILLISECONDS);
-      folder.scan((text, file) -> add(new Due(text, file, "")));
+    if (closing) {
+      return;
+    }
+    thread.schedule(this::watch, SCAN_MS, MILLISECONDS);
+    Map.copyOf(retryAtMs)
+        .forEach(
+            (due, atMs) -> {
+              if (due.file != null && !unstored.containsKey(due) && Files.notExists(due.file)) {
+                forget(due);
+              } else if (ClientThread.nowMs() >= atMs) {
+                retryAtMs.put(due, Long.MAX_VALUE);
+                add(due);
+              }
+            });
+    if (folder != null) {
+      folder.scan((text, file) -> add(new Due(text, file, null)));
     }
   }
 
   private void add(Due due) {
-    queue.add(due);
+    queue(due);
     if (workers < MAX_AT_ONCE) {
       workers++;
       work();
     }
   }
 
+  private void queue(Due due) {
+    queues.computeIfAbsent(KeptBill.workspaceIn(due.text), it -> new ArrayDeque<>()).add(due);
+  }
+
   private void work() {
-    Due due = closed ? null : queue.poll();
-    if (due == null) {
+    if (closed || queues.isEmpty()) {
       workers--;
       noteIfDrained();
-    } else {
-      KeptBill.settle(due.text, send).thenAcceptAsync(decision -> heard(due, decision), thread);
+      return;
     }
+    String workspace = queues.keySet().iterator().next();
+    Queue<Due> queue = requireNonNull(queues.remove(workspace));
+    Due due = queue.remove();
+    if (!queue.isEmpty()) {
+      queues.put(workspace, queue);
+    }
+    KeptBill.settle(due.text, send).thenAcceptAsync(decision -> heard(due, decision), thread);
   }
 
   private void heard(Due due, Decision decision) {
     if (decision.isUndecided()) {
-      queue.add(due);
+      queue(due);
       thread.schedule(this::work, PAUSE_MS, MILLISECONDS);
       return;
     } else if (decision.isSettled() || decision.answer() instanceof Answer.Reported) {
-      delete(due.file);
-    } else if (folder == null || due.file == null || !folder.refused(due.file)) {
-      log("a bill stays in the spool, unbilled: " + due.text, decision.answer());
+      forget(due);
+    } else if (!refused(due)) {
+      log.accept("a bill stays in the spool, unbilled: " + due.text, decision.answer());
     }
-    allowance.giveBack(due.key);
     work();
+  }
+
+  private void forget(Due due) {
+    delete(due.file);
+    unstored.remove(due);
+    retryAtMs.remove(due);
+    if (due.own != null) {
+      allowance.billed(due.own.scope().key(), due.own.totals());
+    }
+  }
+
+  /** Says whether it was refused before. */
+  private boolean refused(Due due) {
+    return due.own == null
+        ? requireNonNull(folder).refused(requireNonNull(due.file))
+        : retryAtMs.put(due, ClientThread.nowMs() + SpoolFolder.REFUSED_MS) != null;
   }
 
   private void noteIfDrained() {
@@ -155,8 +215,12 @@ final class Spool {
     }
   }
 
-  private static void log(String message, Object cause) {
-    System.getLogger("tallyhall").log(System.Logger.Level.ERROR, message + ", after " + cause);
+  /** It is never shut down, since work may outlive its client. */
+  private static ScheduledThreadPoolExecutor newThread() {
+    var thread = new ScheduledThreadPoolExecutor(1, Spool::newDaemon);
+    thread.setKeepAliveTime(SCAN_MS, MILLISECONDS);
+    thread.allowCoreThreadTimeOut(true);
+    return thread;
   }
 
   private static Thread newDaemon(Runnable work) {

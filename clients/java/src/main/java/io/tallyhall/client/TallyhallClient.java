@@ -91,7 +91,9 @@ public final class TallyhallClient implements AutoCloseable {
     this.clock = clock;
     this.tracer = settings.tracer();
     this.spool =
-        settings.unchecked() == null ? null : new Spool(settings.unchecked(), this::decideUndated);
+        settings.unchecked() == null
+            ? null
+            : new Spool(settings.unchecked(), this::decideUndated, this::logError);
     // The second half is for extensions and settlements, which new calls must not crowd out.
     int allCalls = (int) Math.min(Integer.MAX_VALUE, 2L * settings.maxCalls());
     this.thread = new ClientThread(settings, allCalls);
@@ -205,7 +207,7 @@ public final class TallyhallClient implements AutoCloseable {
 
   /**
    * The same for work that ends later. It is started on the client's thread. Cancelling the result
-   * settles the hold at once; work that has started is not stopped, and is billed when it ends.
+   * does not stop work that has started, which keeps its hold and is billed when it ends.
    */
   public <T> CompletableFuture<T> withReservationAsync(
       Request.Decide reserve, Function<Reservation, CompletionStage<T>> work) {
@@ -283,7 +285,8 @@ public final class TallyhallClient implements AutoCloseable {
   public CompletableFuture<Decision> settleAsync(String bill) {
     HoldCalls calls = new HoldCalls(this, tracer == null ? null : tracer.here());
     return KeptBill.settle(
-        bill, call -> calls.traced(call, it -> decideWithin(it, timeoutMs, this::submit)));
+        bill,
+        call -> calls.traced(call, it -> decideWithin(it, timeoutMs, this::submit, () -> {})));
   }
 
   /**
@@ -513,10 +516,10 @@ public final class TallyhallClient implements AutoCloseable {
     checkMayBlock();
     boolean isConnected = !closed;
     closed = true;
-    List<Bill> unbilled = scopes.close();
+    List<Bill> unbilled = new ArrayList<>(scopes.close());
     if (isConnected) {
       if (spool != null) {
-        spool.close(OpenScopes.GRACE_MS);
+        unbilled.addAll(spool.close(OpenScopes.GRACE_MS));
       }
       room.acquireUninterruptibly(maxCalls);
       thread.release();
@@ -543,27 +546,44 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   /** The same, for a scope that goes on without the answer. So it is left in doubt. */
-  CompletableFuture<Decision> reserveWithin(Request.Decide reserve, long ms) {
-    return decideWithin(reserve, ms, this::submitIfRoom);
+  CompletableFuture<Decision> reserveWithin(Request.Decide reserve, Fallback fallback) {
+    return decideWithin(
+        reserve, fallback.waitMs, this::submitIfRoom, () -> fallback.wasRefusedInDoubt = true);
   }
 
   CompletableFuture<Decision> decideForHoldWithin(Request.Decide request, long ms) {
-    return decideWithin(stamped(request), ms, call -> thread.call(call, () -> {}));
+    return decideWithin(stamped(request), ms, this::submitForHold, () -> {});
   }
 
   private CompletableFuture<Decision> decideUndated(Request.Decide request) {
     return HoldCalls.traced(
-        tracer, request, it -> decideWithin(it, timeoutMs, call -> thread.call(call, () -> {})));
+        tracer, request, it -> decideWithin(it, timeoutMs, this::submitForHold, () -> {}));
   }
 
   private CompletableFuture<Decision> decideWithin(
       Request.Decide request,
       long ms,
-      Function<ClientThread.Call, CompletableFuture<Answer>> submit) {
+      Function<ClientThread.Call, CompletableFuture<Answer>> submit,
+      Runnable refusedInDoubt) {
     return submit
         .apply(
+            // Not `send`, which would date a spool's bill, and so make it newer than a restore.
             (resender, done) ->
-                resender.send(request, Math.min(ms, timeoutMs), noting(request, done)))
+                resender.forward(
+                    request,
+                    request.position(),
+                    Math.min(ms, timeoutMs),
+                    new Resender.Listener() {
+                      @Override
+                      public void ended(Answer answer, boolean resent) {
+                        noting(request, done).accept(answer);
+                      }
+
+                      @Override
+                      public void refusedInDoubt(Answer refusal) {
+                        noting(request, noted -> refusedInDoubt.run()).accept(refusal);
+                      }
+                    }))
         .thenApply(answer -> new Decision(request.key(), answer, null));
   }
 
@@ -579,7 +599,7 @@ public final class TallyhallClient implements AutoCloseable {
 
   /** A call that follows a reserve, which is made even while the client is full or closing. */
   CompletableFuture<Decision> decideForHold(Request.Decide request) {
-    return decideAsync(request, call -> thread.call(call, () -> {}));
+    return decideAsync(request, this::submitForHold);
   }
 
   /** The same, for a call that is resent only while it is wanted. */
@@ -587,6 +607,14 @@ public final class TallyhallClient implements AutoCloseable {
     return thread
         .call(resentWhile(stamped(request), request.position(), wanted), () -> {})
         .thenApply(answer -> new Decision(request.key(), answer, null));
+  }
+
+  private CompletableFuture<Answer> submitForHold(ClientThread.Call call) {
+    return thread.call(call, () -> {});
+  }
+
+  private void logError(String message, Object cause) {
+    scopes.log(System.Logger.Level.ERROR, message, cause);
   }
 
   private void checkMayBlock() {

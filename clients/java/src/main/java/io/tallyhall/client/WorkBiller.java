@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Bills a scope's totals by a final report, or by records if its hold is released or missing. */
@@ -74,20 +75,19 @@ final class WorkBiller {
   }
 
   /** Asks until it is decided, that time has come, or a try has failed since closing began. */
-  static CompletableFuture<Decision> pursue(HoldCalls calls, Decide call, long untilMs) {
-    TallyhallClient client = calls.client();
+  static CompletableFuture<Decision> pursue(
+      TallyhallClient client, Supplier<CompletableFuture<Decision>> ask, long untilMs) {
     return client
         .thread
         .after(PAUSE_MS)
         .thenCompose(
             passed -> {
               boolean isLast = client.scopes.closing || nowMs() >= untilMs;
-              return calls
-                  .decide(call)
+              return ask.get()
                   .thenCompose(
                       next ->
                           next.isUndecided() && !isLast
-                              ? pursue(calls, call, untilMs)
+                              ? pursue(client, ask, untilMs)
                               : completedFuture(next));
             });
   }
@@ -111,6 +111,21 @@ final class WorkBiller {
 
   synchronized void leaveHoldIf(boolean isNotOurs) {
     taken = isNotOurs ? tally.totals() : taken;
+  }
+
+  /** Only a bill after the end gives back the whole share of the cap. */
+  synchronized void billAgain() {
+    taken = Amounts.NONE;
+  }
+
+  /** What would bill these totals, for work that goes on. */
+  synchronized Bill billFor(Amounts totals) {
+    return new Bill(
+        dated(
+            fallback != null && fallback.unchecked
+                ? Bill.record(reserve, RecordKey.of(reserve.key()), totals)
+                : Decide.finalReport(reserve.workspace(), reserve.key(), totals)),
+        reserve);
   }
 
   /** Work that ends behind a bill that is being resent, since a process can end unannounced. */
@@ -145,16 +160,18 @@ final class WorkBiller {
   }
 
   private CompletableFuture<Void> billOrSpool(Fallback spool, Decide bill, Amounts totals) {
-    if (spool.unchecked) {
-      return leaveTo(spool, bill, totals);
+    // At an exit, an outage must not cost a wait for each `use`.
+    if (spool.unchecked || (spool.hasTakenOver && client.scopes.billsEachUse)) {
+      return leaveTo(spool, bill);
     }
     Future<?> guard = spool.guard(client.thread, tally, totals);
-    return onCappedMeters(bill, call -> calls.decideWithin(call, Fallback.BILL_MS))
+    return onCappedMeters(
+            bill, call -> decide(call, it -> calls.decideWithin(it, Fallback.BILL_MS)))
         .thenCompose(
             decision -> {
               guard.cancel(false);
               if (!decision.isSettled()) {
-                return leaveTo(spool, bill, totals);
+                return leaveTo(spool, bill);
               }
               spool.billed(totals);
               return addUsage(log.answered(bill, decision), Long.MAX_VALUE)
@@ -162,13 +179,13 @@ final class WorkBiller {
             });
   }
 
-  private synchronized CompletableFuture<Void> leaveTo(
-      Fallback spool, Decide bill, Amounts totals) {
+  private synchronized CompletableFuture<Void> leaveTo(Fallback spool, Decide bill) {
     underWay = null;
     settlement = Decision.unknown(bill.key(), "the spool has the bill, and will settle it");
+    // The spool's newest file must not be replaced by one with less, so it gets the newest totals.
     // What follows must not run on the spool's thread.
     return spool
-        .takeOver(totals, bill.op() == Op.RELEASE)
+        .takeOver(tally.adopt(false), bill.op() == Op.RELEASE || tally.takesBack, bill)
         .thenCompose(kept -> client.thread.after(0));
   }
 
@@ -215,7 +232,7 @@ final class WorkBiller {
   private Decide take() {
     synchronized (tally) {
       Decide bill = log.sent(dated(nextBill()));
-      taken = tally.totals();
+      taken = tally.adopt(false);
       nextRecordKey = records() ? TallyhallClient.newKey() : null;
       return bill;
     }
@@ -227,11 +244,26 @@ final class WorkBiller {
     return send(log.sentInstead(new Bill(report, reserve).asRecord()), !refusal.holdIsMissing());
   }
 
+  /** The log does not hear of a release that takes reports back: the hold may yet be billed. */
+  private CompletableFuture<Decision> decide(
+      Decide bill, Function<Decide, CompletableFuture<Decision>> send) {
+    if (!tally.takesBack) {
+      return send.apply(bill);
+    }
+    return send.apply(Decide.release(reserve.workspace(), reserve.key()))
+        .thenCompose(
+            released -> {
+              tally.takesBack = released.isUndecided();
+              return released.isUndecided() ? completedFuture(released) : send.apply(bill);
+            });
+  }
+
   private CompletableFuture<Decision> send(Decide bill, boolean resends) {
     return onCappedMeters(
             bill,
             call ->
-                calls.decide(call).thenCompose(d -> resends ? resend(call, d) : completedFuture(d)))
+                decide(call, calls::decide)
+                    .thenCompose(d -> resends ? resend(call, d) : completedFuture(d)))
         .thenApply(decision -> log.answered(bill, decision));
   }
 
@@ -250,7 +282,7 @@ final class WorkBiller {
       logIfWaiting();
     }
     // If the hold is then missing, the first try may be in a backup that is yet to be restored.
-    return pursue(calls, call, nowMs() + HOUR_MS)
+    return pursue(client, () -> decide(call, calls::decide), nowMs() + HOUR_MS)
         .thenApply(last -> last.isUndecided() || last.holdIsMissing() ? unknown : last);
   }
 

@@ -45,13 +45,13 @@ class ReservationTest {
   private static final Duration SHORT = Duration.ofSeconds(2);
 
   @Test
-  void cancellingDuringTheWorkSettlesAtOnceAndTheRestIsBilledToo() throws Exception {
-    CompletableFuture<Void> committed = new CompletableFuture<>();
+  void workThatOutlastsItsCancelKeepsItsHoldAndIsBilledAtItsEnd() throws Exception {
+    CompletableFuture<Void> reported = new CompletableFuture<>();
     try (var node =
         new ScriptedNode(
             r -> {
-              if (isFinal(r)) {
-                committed.complete(null);
+              if (op(r) == Op.REPORT) {
+                reported.complete(null);
               }
               return agree(r);
             })) {
@@ -68,11 +68,11 @@ class ReservationTest {
                 });
         Reservation hold = started.get(30, SECONDS);
         scope.cancel(true);
-        committed.get(30, SECONDS);
+        reported.get(30, SECONDS);
         hold.use("tokens", 2);
         assertThat(hold.commit().key()).isEqualTo("k");
       }
-      assertThat(billed(node)).containsExactly("REPORT 4", "REPORT 6");
+      assertThat(billed(node)).containsExactly("REPORT 6");
     }
   }
 
@@ -289,7 +289,7 @@ class ReservationTest {
     try (var node = new ScriptedNode(r -> isFinal(r) && !healed.get() ? BUSY : agree(r));
         var client = new TallyhallClient(node.settings().withTimeout(SHORT))) {
       var began = new CompletableFuture<Reservation>();
-      CompletableFuture<Void> scope =
+      var unused =
           client.withStreamReservationAsync(
               RESERVE,
               hold -> {
@@ -298,7 +298,7 @@ class ReservationTest {
               });
       Reservation hold = began.get(30, SECONDS);
       hold.use("tokens", 4);
-      scope.cancel(true);
+      var unawaited = hold.keeper.makeLastBill();
       assertThat(logged.poll(30, SECONDS)).contains("tokens=4");
       hold.use("tokens", 2);
       assertThatThrownBy(hold::commit).hasMessageContaining("UNKNOWN");

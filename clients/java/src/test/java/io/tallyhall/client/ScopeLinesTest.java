@@ -48,9 +48,9 @@ class ScopeLinesTest {
         var client = new TallyhallClient(node.settings())) {
       for (int i = 0; i < 300; i++) {
         var began = new CompletableFuture<Reservation>();
-        CompletableFuture<Object> scope = start(client, "k" + i, began);
+        var unused = start(client, "k" + i, began);
         Reservation hold = began.get(30, SECONDS);
-        scope.cancel(true);
+        var unawaited = hold.keeper.makeLastBill();
         List<String> lines;
         do {
           lines = hold.logLines();
@@ -169,9 +169,9 @@ class ScopeLinesTest {
                   return isFinal(r) ? RELEASED : agree(r);
                 });
         var client = new TallyhallClient(node.settings())) {
-      CompletableFuture<Object> scope = start(client, "k", began);
+      var unused = start(client, "k", began);
       Reservation hold = began.get(30, SECONDS);
-      scope.cancel(true);
+      var unawaited = hold.keeper.makeLastBill();
 
       assertThat(logged.get(30, SECONDS))
           .hasSize(3)

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A binary port that answers as a test says. A null answer drops the connection. */
@@ -110,9 +111,11 @@ final class ScriptedNode implements Closeable {
 
   private @Nullable Answer answer(Request request) {
     if (request instanceof Request.FindRoutes) {
-      List<String> self = settings().seeds();
+      String self = settings().seeds().get(0);
       String leads = Objects.requireNonNullElse(leader, this).settings().seeds().get(0);
-      return new Answer.Routes(List.of(new Route(1, Bounds.ALL, 1, 1, leads, self)));
+      return new Answer.Routes(
+          List.of(
+              new Route(1, Bounds.ALL, 1, 1, leads, Stream.of(self, leads).distinct().toList())));
     } else if (request instanceof Request.Decide decide && decide.asksTime()) {
       return new Answer.Time(0);
     }

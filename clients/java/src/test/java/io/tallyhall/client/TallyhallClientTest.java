@@ -133,6 +133,24 @@ class TallyhallClientTest {
   }
 
   @Test
+  void workAfterACloseReachesNodesThatAreNoSeeds() throws IOException {
+    try (var other = new ScriptedNode(ScriptedHolds::agree)) {
+      var seed = new ScriptedNode(ScriptedHolds::agree);
+      seed.leader = other;
+      var client = new TallyhallClient(seed.settings());
+      client.withStreamReservation(
+          ScriptedHolds.RESERVE,
+          hold -> {
+            client.close();
+            seed.close();
+            hold.use("tokens", 6);
+            return null;
+          });
+      assertThat(ScriptedHolds.billed(other)).endsWith("REPORT 6");
+    }
+  }
+
+  @Test
   void theRoutesOfAnEarlierClusterAreForgotten() throws IOException {
     AtomicInteger seen = new AtomicInteger();
     try (var seed = new ScriptedNode(r -> seen.incrementAndGet() == 2 ? null : ALLOWED);

@@ -1,4 +1,4 @@
-"""A process never has more unbilled unchecked work than `at_most`, here 1,000 (CL25).
+"""A process never has more unbilled unchecked work than `at_most`, here 1,000.
 
 While the node is away, a Java server starts an async scope of 1,000 tokens every 0.4 s. Each waits
 6 s for its model, and then counts 1,000. Each result has `orTimeout` of 0.3 s, which by the Javadoc

@@ -1,0 +1,49 @@
+"""What the tables cannot show of models' calls and of streams."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from script import ALLOWED, Script, agree
+from tallyhall import ModelCall
+from tallyhall._model_text import prompt_text, reply_text, utf8_length
+
+TOKENS = {"input_tokens": 9, "output_tokens": 9}
+TEXTS = json.loads((Path(__file__).parents[2] / "conformance/texts.json").read_bytes())
+
+
+@pytest.mark.parametrize("case", TEXTS, ids=lambda case: case["case"])
+def test_each_text_counts_once(case: Any) -> None:
+    texts = prompt_text(case.get("prompt")) + reply_text(case.get("reply"))
+    assert utf8_length(texts) == case["bytes"]
+
+
+def test_an_unknown_shape_is_refused() -> None:
+    with Script(ALLOWED, agree).client().stream_reservation("w", TOKENS) as hold:
+        call = ModelCall(hold)
+        with pytest.raises(TypeError, match="no chat completion"):
+            call.openai({"type": "content_block_delta", "delta": {"text": "word"}})
+
+
+def test_an_async_each_is_awaited_and_a_plain_close_is_not() -> None:
+    script, closed = Script(ALLOWED, agree), []
+
+    class Source:
+        async def __aiter__(self) -> AsyncIterator[str]:
+            yield "word"
+
+        def close(self) -> None:
+            closed.append(True)
+
+    async def read() -> list[str]:
+        async def count(_: str) -> None:
+            hold.use("tokens", 1)
+
+        async with script.async_client().stream_reservation("w", {"tokens": 9}) as hold:
+            stream = hold.until(Source(), count)
+        return [chunk async for chunk in stream]
+
+    assert (asyncio.run(read()), closed, script.reports(final=True)) == (["word"], [True], [1])

@@ -1,0 +1,60 @@
+# One model of a scope
+
+**The problem.** Models that tested 0.8.0 found 33 faults in the three clients. Most came from one mistake: a bill before the work's end turned estimates into exact totals, and the model's usage then went on top.
+The rest came from the cap and the spool, each of which assumed that its last step had worked.
+
+## The model
+
+Each client's tally (`_tally.py`, `tally.ts`, `WorkTally`) has these figures, for each meter.
+
+| Figure | Is | Goes to |
+|---|---|---|
+| Exact | What `use` and `set` gave, and what each model call has counted. | |
+| Estimated | The exact totals or the caller's estimates, whichever is higher, and on top each open call's estimate. | Growth, the cap, and the bill once the scope has ended. |
+| Adopted | What a bill has carried. It is a floor, and nothing is ever added to it. | |
+| Totals | Exact or adopted, whichever is higher. | Every bill, and the spool. |
+| For a report | The totals, and while the hold is open also the least that the open calls' text will cost. After a close, all that is estimated. | Running reports. |
+
+1. A model call has one share of the tally, and each chunk or usage replaces it. No call reads the scope's totals.
+2. Estimates are adopted only when no usage can come: at the scope's end, when it is abandoned, or when Python or Node.js exits.
+3. An open hold bills nothing yet. If its reports are above the final totals, the client releases it and records those totals. That path already existed, for holds that others release.
+4. The cap counts an unchecked scope's room or its work, whichever is higher, until a bill of at least that much is settled or its file is gone.
+5. A bill that is neither settled nor stored is named by `close` and at the exit.
+
+## What a kill loses
+
+The cluster cannot tell a killed caller from one that is cut off, and an expired hold's bill cannot fall. So whatever a kill is to bill must be no more than any usage that may still come.
+
+| Option | Why not |
+|---|---|
+| Report every estimate, and release the hold if the usage is lower | Every cached prompt and about every other estimate would end as a record: another key to refund, perhaps another period, and no room held in between. Any outage longer than the time to live would bill cached prompts twice. |
+| A field for estimates in the report, which a final report drops | It needs a new format, and has the same fault at an expiry. |
+| A second hold of zero for the estimates | If its release is lost in an outage, the stream is billed twice. |
+| Refund the excess | A refund needs the scope `billing`, which callers lack, and `used` never falls. |
+| Let `close` wait for open streams | It has no bound, and stopping them would break a graceful shutdown. |
+
+Only the first was built, for the one part that is nearly sure. A model measured three floors with the tokenizer `o200k_base`. Each cell is the floor in percent of the real tokens, for this manual's page on streams, the Apache licence and a Java file.
+
+| The server's chunks | A token for each chunk or word, up to the estimate | One for each word after a space | Words, or one for a chunk of 4 bytes or more |
+|---|---|---|---|
+| One token | 95, 100, 100 | 49, 78, 33 | 62, 82, 57 |
+| 1 or 3 characters | 95, 129, 102 | the same | 49, 78, 33 |
+| 4 characters | 95, 129, 102 | the same | 95, 129, 102 |
+| 6 characters | 95, 129, 91 | the same | 73, 101, 70 |
+| 40 characters | 63, 88, 50 | the same | 49, 78, 33 |
+
+Words alone never pass the usage, but lose a fifth to two thirds of an ordinary stream. **We chose the first column, and no floor at all while the pieces average 3 bytes or fewer.** Rule 3 mends the rest on a healthy cluster.
+The spool gets no floor, since a bill that another process has read cannot be taken back.
+
+**What stays.** A kill loses the prompt's estimate, because any part of it may turn out cached, and all estimates of an unchecked stream (`kill-loses-a-models-prompt`).
+And if the hold expires in an outage, what was reported stands even if the usage is lower (`expired-hold-keeps-a-reported-estimate`). That takes a close with a stream under way, or a server that cuts tokens into pieces of 4 to 6 bytes.
+
+## Other choices
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| When a usage's input is exact | When it names cached tokens, is the stream's last, or is the only one. Otherwise it stays an estimate of the right size. | At `finish_reason`, since the cached count can follow. Java's `used` cannot know that a stream has ended. |
+| Growth after the hold has expired | A `check` for the further amounts. | The cap, which would let a stream pass a hard limit on a healthy cluster. |
+| A denial after the wait | The scope sends its reserve again in the background. | A `check`, which the scope's own late hold could make fail. |
+| Syncing the spool | Rename at once, sync in batches on another thread, and only then delete the older file. | Syncing before the rename would put every scope's disk wait on the thread that reports. |
+| Text in a prompt, and in a reply | All strings but ids and media, and only known fields. | One rule for both: a customer can hide text in any field, and servers add fields to every chunk. |
