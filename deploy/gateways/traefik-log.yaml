@@ -1,5 +1,6 @@
 # Add this to Traefik's static settings, and run `tallyhall bill-log` on the file. It refunds each
-# request that was charged and never reached the application. Further lines and fields do no harm.
+# request that was charged and never reached the application. Further lines and fields do no harm,
+# up to 16 KiB a line.
 accessLog:
   filePath: /var/log/traefik/tallyhall.log
   format: json

@@ -90,9 +90,10 @@ public final class Biller {
   /** Tries a few batches once. A line that is sent grows old, so none is while no node serves. */
   void step() throws IOException, InterruptedException {
     lastRefusal = null;
-    for (Future<Result> ended : unawaited.stream().filter(Future::isDone).toList()) {
-      unawaited.remove(ended);
-      await(ended);
+    for (int i = unawaited.size() - 1; i >= 0; i--) {
+      if (unawaited.get(i).isDone()) {
+        await(unawaited.remove(i));
+      }
     }
     Contact contact = cluster.reach(state.epoch());
     if (contact.problem() != null) {

@@ -2,6 +2,8 @@ package io.tallyhall.cli.accesslog;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Tells within one scan which lines may be copies of others, and so may have been billed. */
 final class LineAges {
@@ -11,13 +13,18 @@ final class LineAges {
   private final SequencedMap<Long, Long> recentTimes = new LinkedHashMap<>();
   private long earlierThroughMs;
 
-  LineAges(long readThroughMs) {
-    earlierThroughMs = readThroughMs;
+  /**
+   * @param callsOfThatInstant all that have been read, if they are known
+   */
+  LineAges(long readThroughMs, @Nullable Set<Long> callsOfThatInstant) {
+    earlierThroughMs = callsOfThatInstant == null ? readThroughMs : readThroughMs - 1;
+    if (callsOfThatInstant != null) {
+      callsOfThatInstant.forEach(call -> recentTimes.put(call, readThroughMs));
+    }
   }
 
-  boolean mayHaveBeenRead(LogLine line, long timeMs) {
-    boolean isCopy =
-        recentTimes.put(Long.parseUnsignedLong(line.hash(), 0, 16, 16), timeMs) != null;
+  boolean mayHaveBeenRead(long call, long timeMs) {
+    boolean isCopy = recentTimes.put(call, timeMs) != null;
     if (recentTimes.size() > MOST_RECENT) {
       long leftMs = recentTimes.pollFirstEntry().getValue();
       earlierThroughMs = Math.max(earlierThroughMs, Math.min(leftMs, System.currentTimeMillis()));

@@ -78,6 +78,15 @@ final class LogFile implements Closeable {
     return nextLine();
   }
 
+  @Nullable LogLine lastWholeLine() throws IOException {
+    seek(isPacked() ? 0 : Math.max(0, channel.size() - 2L * LogLine.MOST_BYTES));
+    LogLine last = null;
+    for (LogLine line; (line = nextLine()) != null && line.isWhole(); ) {
+      last = line;
+    }
+    return last;
+  }
+
   /** Null at the end. */
   @Nullable LogLine nextLine() throws IOException {
     long start = offset;

@@ -50,7 +50,7 @@ final class LogScanner {
     this.listing = listing;
     this.state = state;
     this.isLast = isLast;
-    ages = new LineAges(state.readThroughMs());
+    ages = state.lineAges();
   }
 
   Outcome scan() throws IOException {
@@ -195,6 +195,7 @@ final class LogScanner {
   /** Returns whether it came to the file's end. */
   private boolean read(Found found, LogFile file, LogCursor cursor, boolean isQuiet)
       throws IOException {
+    long leadMs = ClockLead.of(file, found.changedAtMs());
     file.seek(cursor.offset());
     while (!state.isFull()) {
       List<LogLine> lines = nextBatch(file);
@@ -211,13 +212,13 @@ final class LogScanner {
         file.seek(last.end());
       }
       if (last.isWhole()) {
-        take(found.path(), lines, cursor);
+        take(found.path(), lines, cursor, leadMs);
         continue;
       }
       // The cursor stays before an unfinished line, so that it is read again if it is finished.
       boolean takesLast =
           last.end() != cursor.takenThrough && (isQuiet || LoggedCall.isValid(last));
-      take(found.path(), takesLast ? lines : lines.subList(0, lines.size() - 1), cursor);
+      take(found.path(), takesLast ? lines : lines.subList(0, lines.size() - 1), cursor, leadMs);
       if (!takesLast && last.end() != cursor.takenThrough) {
         noteUnfinishedLine(found);
       }
@@ -241,7 +242,7 @@ final class LogScanner {
     return lines;
   }
 
-  private void take(Path file, List<LogLine> lines, LogCursor cursor) {
+  private void take(Path file, List<LogLine> lines, LogCursor cursor, long leadMs) {
     if (lines.isEmpty()) {
       return;
     }
@@ -251,7 +252,7 @@ final class LogScanner {
       try {
         if (!line.text().isBlank() || line.isTooLong()) {
           LoggedCall call = LoggedCall.parse(line);
-          ObjectNode request = requestOf(line, call);
+          ObjectNode request = requestOf(call, leadMs);
           if (request != null) {
             boolean isReadAgain = call.timeMs() <= state.readAgainThroughMs();
             waiting.add(
@@ -270,10 +271,11 @@ final class LogScanner {
     state.commit(waiting);
   }
 
-  private @Nullable ObjectNode requestOf(LogLine line, LoggedCall call) {
-    state.noteRead(call.timeMs());
-    if (call.request() != null && ages.mayHaveBeenRead(line, call.timeMs())) {
-      WaitingLine.date(call.request(), Instant.ofEpochMilli(call.timeMs()));
+  private @Nullable ObjectNode requestOf(LoggedCall call, long leadMs) {
+    long hash = call.hash();
+    state.noteRead(hash, call.timeMs());
+    if (call.request() != null && ages.mayHaveBeenRead(hash, call.timeMs())) {
+      WaitingLine.date(call.request(), Instant.ofEpochMilli(Math.max(1, call.timeMs() - leadMs)));
     }
     return call.request();
   }

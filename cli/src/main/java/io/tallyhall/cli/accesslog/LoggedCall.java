@@ -65,6 +65,12 @@ record LoggedCall(long timeMs, @Nullable ObjectNode request) {
     return new LoggedCall(timeMs, fields.has("refund") ? refund(fields) : record(fields, timeMs));
   }
 
+  /** The same for the calls that the cluster would take for one. */
+  long hash() {
+    String name = request == null ? "" : request.path("workspace") + " " + request.path("key");
+    return ByteBuffer.wrap(Sha256.newDigest().digest(name.getBytes(UTF_8))).getLong();
+  }
+
   static boolean isValid(LogLine line) {
     try {
       var _ = parse(line);

@@ -20,9 +20,11 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ final class StateFolder implements Closeable {
   private static final JsonMapper JSON = new JsonMapper();
   private static final String PROGRESS = "progress.json";
   private static final int VERSION = 2;
+  private static final int MOST_CALLS_OF_AN_INSTANT = 2_000;
   private static final int BLOCK_BYTES = 4_096;
 
   /**
@@ -50,6 +53,7 @@ final class StateFolder implements Closeable {
       @JsonProperty(required = true) long readThroughMs,
       @JsonProperty(required = true) List<LogCursor> cursors,
       @Nullable Long epoch,
+      @Nullable Set<Long> callsOfLastInstant,
       long readAgainThroughMs,
       @Nullable String madeAt) {}
 
@@ -66,6 +70,9 @@ final class StateFolder implements Closeable {
   private long rejections;
   private @Nullable Long epoch;
   private long readAgainThroughMs;
+
+  /** Those with the time {@link #readThroughMs}; null if they are unknown or too many. */
+  private @Nullable Set<Long> callsOfLastInstant;
 
   /** At first the present, since a folder that was lost may have billed what a log has already. */
   private long readThroughMs = System.currentTimeMillis();
@@ -102,6 +109,7 @@ final class StateFolder implements Closeable {
       batches = progress.batches;
       readThroughMs = progress.readThroughMs;
       epoch = progress.epoch;
+      callsOfLastInstant = progress.callsOfLastInstant;
       readAgainThroughMs = progress.readAgainThroughMs;
       cursors.addAll(progress.cursors);
       if (progress.version == 1) {
@@ -135,6 +143,7 @@ final class StateFolder implements Closeable {
     notices.accept(
         "The state folder is a copy, so lines that are older than keys will be rejected");
     readThroughMs = Math.max(readThroughMs, System.currentTimeMillis());
+    callsOfLastInstant = null;
     for (Path batch : untried) {
       replaceBatch(batch, readBatch(batch).stream().map(it -> it.sentAt(copiedAfter)).toList());
     }
@@ -180,13 +189,23 @@ final class StateFolder implements Closeable {
     return cursors;
   }
 
-  /** The time of the latest line that has been read. */
-  long readThroughMs() {
-    return readThroughMs;
+  /** For a scan that begins now. */
+  LineAges lineAges() {
+    return new LineAges(readThroughMs, callsOfLastInstant);
   }
 
-  void noteRead(long timeMs) {
-    readThroughMs = Math.max(readThroughMs, Math.min(timeMs, System.currentTimeMillis()));
+  void noteRead(long call, long timeMs) {
+    long passedMs = Math.min(timeMs, System.currentTimeMillis());
+    if (passedMs > readThroughMs) {
+      readThroughMs = passedMs;
+      callsOfLastInstant = passedMs == timeMs ? new HashSet<>() : null;
+    }
+    if (timeMs == readThroughMs && callsOfLastInstant != null) {
+      callsOfLastInstant.add(call);
+      if (callsOfLastInstant.size() > MOST_CALLS_OF_AN_INSTANT) {
+        callsOfLastInstant = null;
+      }
+    }
   }
 
   boolean isFull() {
@@ -216,7 +235,14 @@ final class StateFolder implements Closeable {
     FileTime madeAt = creationOf(draft);
     var progress =
         new Progress(
-            VERSION, batches, readThroughMs, cursors, epoch, readAgainThroughMs, madeAt.toString());
+            VERSION,
+            batches,
+            readThroughMs,
+            cursors,
+            epoch,
+            callsOfLastInstant,
+            readAgainThroughMs,
+            madeAt.toString());
     Files.writeString(draft, JSON.writeValueAsString(progress) + "\n");
     // A file system that keeps no time of creation gives this one for it.
     Files.setLastModifiedTime(draft, madeAt);

@@ -50,7 +50,7 @@ final class FeedConnection {
       set local tcp_keepalives_idle = 10;
       set local tcp_keepalives_interval = 5;
       set local tcp_keepalives_count = 3;
-      select set_config('statement_timeout', coalesce(least(nullif(%d, 0), nullif(
+      select set_config('statement_timeout', coalesce(least(nullif(LONGEST_MS, 0), nullif(
         extract(epoch from current_setting('statement_timeout')::interval) * 1000, 0)), 0)::int::text, true)
       """;
 
@@ -130,7 +130,7 @@ final class FeedConnection {
 
   private void begin(String more) throws SQLException {
     connection.setNetworkTimeout(Runnable::run, silenceMs);
-    execute(BEGIN.formatted(silenceMs / 4 * 3) + more);
+    execute(BEGIN.replace("LONGEST_MS", Integer.toString(silenceMs / 4 * 3)) + more);
   }
 
   /** For the rest of this transaction. */

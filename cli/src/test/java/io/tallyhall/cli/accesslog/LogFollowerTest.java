@@ -397,6 +397,33 @@ class LogFollowerTest {
   }
 
   @Test
+  void ofTheLastInstantThatWasReadOnlyACopyIsOld() throws Exception {
+    String instant = Instant.ofEpochMilli(ForgetfulCluster.nextMillisecond()).toString();
+    append(log, line("a", instant, "w"));
+    catchUp();
+    append(log, line("b", instant, "w") + line("a", instant, "w"));
+    ForgetfulCluster.nextMillisecond();
+    sent.clear();
+    restart();
+    catchUp();
+
+    assertThat(sent)
+        .map(call -> call.path("first_sent_at").asText().equals(instant))
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void aLineFromAFastClockIsAsOldAsItsFileShows() throws Exception {
+    append(log, line("a", "2026-01-01T08:00:00Z", "w") + line("b", "2026-01-01T09:00:00Z", "w"));
+    Files.setLastModifiedTime(log, FileTime.from(Instant.parse("2026-01-01T00:00:00Z")));
+    catchUp();
+
+    assertThat(sent)
+        .map(call -> call.path("first_sent_at").asText())
+        .containsExactly("2025-12-31T23:00:00Z", "2026-01-01T00:00:00Z");
+  }
+
+  @Test
   void noBatchWaitsForAWorkspaceThatHasJustBeenRefused() throws Exception {
     statusOf = call -> call.path("workspace").asText().equals("lost") ? "busy" : "committed";
     append(log, line("first", LATER, "lost"));

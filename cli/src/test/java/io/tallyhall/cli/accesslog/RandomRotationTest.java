@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever befalls the files, the command and the cluster, each line is billed once or named. */
 class RandomRotationTest {
@@ -130,6 +131,23 @@ class RandomRotationTest {
 
     assertThat(cluster.bills()).isEqualTo(good);
     assertThat(named("why")).singleElement().asString().contains("too_old", "149 more");
+  }
+
+  @Test
+  @ExpectedToFail("an earlier folder looks like a command that was down")
+  void anEarlierFolderBillsNothingTwice() throws Exception {
+    Path earlier = state;
+    follower.catchUp(Duration.ofMinutes(1));
+    state = folder.resolve("later");
+    restart();
+    writeGoodLine();
+    follower.catchUp(Duration.ofMinutes(1));
+    cluster.forgetAllKeys();
+    state = earlier;
+    restart();
+    follower.catchUp(Duration.ofMinutes(1));
+
+    assertThat(cluster.bills()).doesNotHaveDuplicates();
   }
 
   private LogFollower open() throws IOException {

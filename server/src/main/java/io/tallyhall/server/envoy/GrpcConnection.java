@@ -6,6 +6,8 @@ import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.Sockets;
@@ -36,6 +38,7 @@ final class GrpcConnection {
   private final CallerMemory.Share memory;
   private final Tokens tokens;
   private long ageSeconds;
+  private long flushedAtNanos;
   private boolean isSentAway;
   private @Nullable String authorization;
   private Tokens.@Nullable Shown token;
@@ -45,6 +48,21 @@ final class GrpcConnection {
     this.memory = memory;
     this.tokens = tokens;
     Sockets.whileOpen(channel, CHECK_SECONDS, this::check);
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {
+                flushedAtNanos = System.nanoTime();
+                context.flush();
+              }
+            });
+  }
+
+  /** When the latest write to the socket began. */
+  long flushedAtNanos() {
+    return flushedAtNanos;
   }
 
   static GrpcConnection of(ServerCall<?, ?> call) {

@@ -6,11 +6,14 @@ import io.envoyproxy.envoy.service.ratelimit.v3.RateLimitRequest;
 import io.envoyproxy.envoy.service.ratelimit.v3.RateLimitResponse;
 import io.envoyproxy.envoy.service.ratelimit.v3.RateLimitResponse.Code;
 import io.envoyproxy.envoy.service.ratelimit.v3.RateLimitResponse.DescriptorStatus;
+import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.tallyhall.api.Answer;
+import io.tallyhall.server.gateway.GateCall;
 import io.tallyhall.server.http.GateAnswer;
 import io.tallyhall.server.http.Gateways;
 import io.tallyhall.server.security.Access;
@@ -38,6 +41,9 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
   private final Gateways gateways;
   private final RefusedRecords records;
   private final Consumer<io.tallyhall.api.Status> counter;
+  private final @Nullable Long dueAtNanos;
+  private @Nullable GateAnswer allowed;
+  private boolean hasNodesKey;
   private boolean hasMessage;
   private long heldBytes;
 
@@ -54,6 +60,9 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
     this.gateways = gateways;
     this.records = records;
     this.counter = counter;
+    Deadline deadline = Context.current().getDeadline();
+    dueAtNanos =
+        deadline == null ? null : deadline.timeRemaining(TimeUnit.NANOSECONDS) + System.nanoTime();
     connection = GrpcConnection.of(call);
     token = connection.tokenIn(headers);
     hold(MAX_MESSAGE_BYTES);
@@ -86,11 +95,28 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
   @Override
   public void onCancel() {
     stopWaiting();
+    takeBackWhatWasAllowed();
   }
 
+  /** It comes with the write of the answer, which a pause may have put off past the deadline. */
   @Override
   public void onComplete() {
     stopWaiting();
+    if (dueAtNanos != null && connection.flushedAtNanos() - dueAtNanos > 0) {
+      takeBackWhatWasAllowed();
+    }
+  }
+
+  private void takeBackWhatWasAllowed() {
+    if (allowed != null && hasNodesKey) {
+      gateways.takeBack(connection.thread(), allowed);
+    }
+  }
+
+  private GateCall read(RateLimitRequest message) {
+    GateCall asked = Descriptors.read(message, records);
+    hasNodesKey = asked.requestId() == null;
+    return asked;
   }
 
   private void run(RateLimitRequest message) {
@@ -104,7 +130,7 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
       int descriptors = message.getDescriptorsCount();
       gateways.pass(
           connection.thread(),
-          () -> Descriptors.read(message, records),
+          () -> read(message),
           token,
           access,
           () -> !call.isCancelled(),
@@ -137,7 +163,10 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
   private void answer(GateAnswer told, int descriptors) {
     counter.accept(told.answer().status());
     switch (told.answer().status()) {
-      case ALLOWED -> respond(Code.OK, told, descriptors);
+      case ALLOWED -> {
+        allowed = told;
+        respond(Code.OK, told, descriptors);
+      }
       case DENIED -> respond(Code.OVER_LIMIT, told, descriptors);
       case INVALID -> fail(Status.INVALID_ARGUMENT, told);
       case UNAUTHORIZED -> fail(Status.UNAUTHENTICATED, told);

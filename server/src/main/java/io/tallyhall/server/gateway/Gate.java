@@ -1,13 +1,12 @@
 package io.tallyhall.server.gateway;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.SubjectKey;
-import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -34,12 +33,20 @@ public final class Gate {
   /** Less than the shipped settings let a proxy wait. */
   static final long MOST_WAIT_MS = 2_500;
 
+  /** After so long a proxy may have given up, though no word of that has come yet. */
+  private static final long MOST_DECIDING_MS = 2_000;
+
+  /** A call that has taken so long may have met a pause, in which sockets went unread. */
+  private static final long SLOW_MS = 100;
+
+  private static final long READING_SOCKETS_MS = 2;
+
   private final ClusterLink cluster;
   private final Backlog backlog;
   private final String idPrefix = UUID.randomUUID() + "-";
 
-  /** The charges under keys of its own that are under way. */
-  private final Set<Request.Decide> undecided = Collections.newSetFromMap(new IdentityHashMap<>());
+  /** The charges under keys of its own that are under way, and when each began. */
+  private final IdentityHashMap<Request.Decide, Long> undecided = new IdentityHashMap<>();
 
   private long ids;
   private boolean stopped;
@@ -63,7 +70,7 @@ public final class Gate {
       done.accept(STOPPING);
     } else if (callerWaits.getAsBoolean()) {
       if (call.requestId() == null) {
-        undecided.add(request);
+        undecided.put(request, cluster.monotonicMs());
       }
       cluster.send(request, callerWaits, done);
     } else {
@@ -71,9 +78,24 @@ public final class Gate {
     }
   }
 
-  /** Returns what to tell the proxy of that answer. Call it once, just before telling it. */
-  public Answer conclude(Request.Decide request, Answer answer, boolean callerWaits) {
-    if (!undecided.remove(request)) {
+  /** Gives what to tell the proxy of that answer, which must then be told at once. */
+  public void conclude(
+      Request.Decide request, Answer answer, BooleanSupplier callerWaits, Consumer<Answer> tell) {
+    Long beganMs = undecided.get(request);
+    if (beganMs == null || cluster.monotonicMs() - beganMs < SLOW_MS) {
+      tell.accept(conclude(request, answer, callerWaits.getAsBoolean()));
+      return;
+    }
+    cluster.after(
+        READING_SOCKETS_MS,
+        () -> {
+          boolean isInTime = cluster.monotonicMs() - beganMs <= MOST_DECIDING_MS;
+          tell.accept(conclude(request, answer, isInTime && callerWaits.getAsBoolean()));
+        });
+  }
+
+  private Answer conclude(Request.Decide request, Answer answer, boolean callerWaits) {
+    if (undecided.remove(request) == null) {
       // A proxy with its own id may have asked another node meanwhile, and served the request.
       return answer;
     } else if (stopped) {
@@ -84,6 +106,16 @@ public final class Gate {
       return followUp(FollowUp.withdrawing(request).asRefund());
     }
     return answer;
+  }
+
+  /**
+   * For a charge under a key of its own that was called allowed, if that never reached the proxy.
+   */
+  public void takeBack(String workspace, String key) {
+    var _ =
+        backlog.add(
+            new FollowUp(
+                Request.Decide.refund(workspace, key, Amounts.NONE), System.currentTimeMillis()));
   }
 
   private Answer followUp(FollowUp call) {
@@ -132,7 +164,7 @@ public final class Gate {
   /** Gives every unfinished charge to the backlog. None of them is called allowed later. */
   public void stop() {
     stopped = true;
-    undecided.forEach(charge -> backlog.addAtStop(FollowUp.withdrawing(charge)));
+    undecided.keySet().forEach(charge -> backlog.addAtStop(FollowUp.withdrawing(charge)));
   }
 
   private static Answer unknown(String message) {

@@ -173,16 +173,28 @@ public final class Gateways {
                   .after(request, decision)
                   .thenAcceptBoth(
                       wait,
-                      (rateLimit, waitMs) -> {
-                        Answer told =
-                            own.gate.conclude(request, decision, callerWaits.getAsBoolean());
-                        deciding.decrement();
-                        done.accept(
-                            new GateAnswer(
-                                told, request.workspace(), request.key(), rateLimit, waitMs));
-                      })
+                      (rateLimit, waitMs) ->
+                          own.gate.conclude(
+                              request,
+                              decision,
+                              callerWaits,
+                              told -> {
+                                deciding.decrement();
+                                done.accept(
+                                    new GateAnswer(
+                                        told,
+                                        request.workspace(),
+                                        request.key(),
+                                        rateLimit,
+                                        waitMs));
+                              }))
                   .exceptionally(Gateways::logFailure);
         });
+  }
+
+  /** See {@link Gate#takeBack}. Call it on that thread. */
+  public void takeBack(EventLoop thread, GateAnswer allowed) {
+    requireNonNull(threads.get(thread)).gate.takeBack(allowed.workspace(), allowed.key());
   }
 
   private static @Nullable Void logFailure(Throwable cause) {

@@ -153,7 +153,7 @@ public final class WebhookSender {
     }
   }
 
-  private void post(Webhook webhook, Alert alert, long nowMs, CompletableFuture<Integer> status) {
+  void post(Webhook webhook, Alert alert, long nowMs, CompletableFuture<Integer> status) {
     String id = "msg_" + alert.id();
     byte[] body = body(alert);
     var post = new HttpPost(webhook.url());
@@ -162,6 +162,14 @@ public final class WebhookSender {
     post.setHeader("webhook-timestamp", nowMs / 1000);
     post.setHeader("webhook-signature", webhook.signature(id, nowMs / 1000, body));
     post.setEntity(new ByteArrayEntity(body, null));
+    // An interrupt ends only a read that blocks, which none does in a flood of interim answers.
+    var _ =
+        status.whenComplete(
+            (code, _) -> {
+              if (code == null) {
+                post.cancel();
+              }
+            });
     try (ClassicHttpResponse answer = Shared.HTTP.executeOpen(null, post, null)) {
       keepTheWaitOf(answer, webhook, nowMs);
       status.complete(answer.getCode());

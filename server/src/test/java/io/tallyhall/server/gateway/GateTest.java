@@ -98,7 +98,10 @@ class GateTest {
     var call = new GateCall(Kind.CHARGE, "acme", Party.of("ann"), ONE, id);
     Decide request = gate.requestFor(call);
     gate.decide(
-        call, request, () -> waits, answer -> told.add(gate.conclude(request, answer, waits)));
+        call,
+        request,
+        () -> waits,
+        answer -> gate.conclude(request, answer, () -> waits, told::add));
     return request;
   }
 
@@ -164,6 +167,28 @@ class GateTest {
 
     assertThat(told).map(Answer::status).containsExactly(Status.UNKNOWN, Status.INVALID);
     assertThat(finishAll()).containsExactly(charge.key());
+  }
+
+  @Test
+  void afterAPauseAChargeIsRefundedIfItIsLateOrItsProxyTurnsOutToHaveLeft() {
+    Decide late = ask(null);
+    cluster.pass(1_500);
+    Decide unheard = ask(null);
+    ask(null);
+    cluster.pass(1_000);
+    cluster.answer(ALLOWED);
+    cluster.pass(10);
+    cluster.answer(ALLOWED);
+    waits = false;
+    cluster.pass(10);
+    waits = true;
+    cluster.answer(ALLOWED);
+    cluster.pass(10);
+
+    assertThat(told)
+        .map(Answer::status)
+        .containsExactly(Status.UNKNOWN, Status.UNKNOWN, Status.ALLOWED);
+    assertThat(finishAll()).containsExactlyInAnyOrder(late.key(), unheard.key());
   }
 
   @Test

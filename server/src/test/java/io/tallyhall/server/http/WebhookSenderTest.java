@@ -1,5 +1,6 @@
 package io.tallyhall.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -9,12 +10,17 @@ import io.tallyhall.api.Position;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.security.Webhook;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +65,25 @@ class WebhookSenderTest {
       assertThat(times).containsExactly("1234");
     } finally {
       receiver.stop(0);
+    }
+  }
+
+  @Test
+  void aFloodOfInterimAnswersIsCutOffWithItsPost() throws Exception {
+    byte[] flood = "HTTP/1.1 102 Processing\r\n\r\n".repeat(100_000).getBytes(UTF_8);
+    try (var disk = new FolderDisk(folder);
+        var receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var sender = new WebhookSender(new Metrics(disk, 1));
+      Webhook webhook = Webhook.withNewSecret("http://127.0.0.1:" + receiver.getLocalPort());
+      var status = new CompletableFuture<Integer>();
+      Thread poster =
+          Thread.ofPlatform().daemon().start(() -> sender.post(webhook, ALERT, 0, status));
+      try (Socket post = receiver.accept()) {
+        post.getOutputStream().write(flood);
+        status.completeExceptionally(new TimeoutException());
+
+        assertThat(poster.join(Duration.ofMinutes(1))).isTrue();
+      }
     }
   }
 
