@@ -46,6 +46,8 @@ const LEAVINGS = {
   async escaping(route, response) {
     while (await page.getByRole("dialog").count()) await page.keyboard.press("Escape");
     await route.fulfill({ response });
+    await see(/Granted 500\./);
+    await press("Close");
   },
 };
 

@@ -80,6 +80,11 @@ async function open(prepare) {
         problem.textContent = /** @type {Error} */ (error).message;
       }
       clearTimeout(slow);
+      // Back, or a second Escape, closes it whatever it says, and the outcome must still be seen.
+      if (!dialog.open) {
+        document.body.append(dialog);
+        dialog.showModal();
+      }
       dialog.oncancel = null;
       main.disabled = leave.disabled = false;
     }

@@ -5,6 +5,7 @@ import { withoutControls, withoutSpaces } from "../pasted.js";
 import { amounts, count, element, instant } from "../widgets.js";
 import { grantsOf } from "./grants.js";
 import { describeLimit } from "./limit-terms.js";
+import { describePending } from "./pending.js";
 import { planEffects } from "./plan-review.js";
 
 const UNSEEN_PLAN =
@@ -40,16 +41,20 @@ export function planButton(workspace) {
   const path = pathOf(workspace);
   return changeButton("Change plan…", "Change plan", async () => {
     // A token for one workspace may change its plan, but may not list the plans.
-    const [settings, { limits }, { plans }] = await Promise.all([
+    const [settings, { limits }, { usage }, { plans }] = await Promise.all([
       call(path),
       call(`${path}/limits`),
+      call(`${path}/usage?include_deleted=true`),
       call("plans", { tolerated: ["forbidden"] }),
     ]);
     if (plans?.length === 0) {
       throw new Error("The cluster has no plans. Make one with “tallyhall plans”.");
     }
     const { grants } = await grantsOf(workspace, limits);
-    const before = { settings, limits, plans, grants };
+    const replaced = usage
+      .filter((/** @type {import("./usage.js").Usage} */ row) => row.deleted)
+      .map((/** @type {import("./usage.js").Usage} */ row) => row.name);
+    const before = { settings, limits, plans, grants, replaced };
     const choice = plans
       ? element(
           "select",
@@ -68,7 +73,7 @@ export function planButton(workspace) {
       return [
         ...(effects.length > 0 ? effects : ["Its limits stay as they are."]),
         ...(settings.pending?.plan
-          ? [`The change to “${settings.pending.plan}” that waits is cancelled.`]
+          ? [`${describePending(settings.pending)} waits, and all of it is cancelled.`]
           : []),
       ];
     };
@@ -82,9 +87,10 @@ export function planButton(workspace) {
         method: "PUT",
         path,
         body: { plan: choice.value, if_version: settings.version },
-        // The request can name only the workspace's version, and not the plan's.
+        // The request can name only the workspace's version, and not the plan's or a limit's.
         isAsReviewed: async () =>
-          !plans || isReviewed(chosenOf((await call("plans")).plans)?.version),
+          JSON.stringify((await call(`${path}/limits`)).limits) === JSON.stringify(limits) &&
+          (!plans || isReviewed(chosenOf((await call("plans")).plans)?.version)),
         done: (answer) =>
           `“${workspace}” is now on the plan “${answer.plan}”.${isReviewed(answer.plan_version) ? "" : " The plan was edited at that moment, so check its sizes."}`,
       }),
@@ -159,10 +165,15 @@ export function grantButton(workspace, name) {
 export function takeBackButton(workspace, name, key) {
   const path = `${pathOf(workspace)}/limits/${name}/grants`;
   return changeButton("Take back…", `Take back ${key}`, async () => {
-    /** @type {{grants: {key: string, left: number}[]}} */
+    /** @type {{grants: import("./grants.js").Grant[]}} */
     const { grants } = await call(path);
     // What open holds may still spend counts as left, but not as taken back.
-    const left = grants.find((grant) => grant.key === key)?.left ?? 0;
+    const { left = 0, expires_at: endsAt } = grants.find((grant) => grant.key === key) ?? {};
+    /** @param {number} amount */
+    const inPart = (amount) =>
+      endsAt && Date.parse(endsAt) <= Date.now()
+        ? `Took back ${count(amount)}. The grant expired at ${instant(endsAt)}.`
+        : `The grant is taken back. Open holds have ${count(left - amount)} of it, or have just spent that. The customer keeps only what they spend.`;
     return {
       title: "Take a grant back",
       fields: {},
@@ -172,10 +183,7 @@ export function takeBackButton(workspace, name, key) {
           "Open holds stay good, and whatever they do not spend of it is taken back when they end. This id cannot grant again.",
         method: "DELETE",
         path: `${path}/-?${new URLSearchParams({ key })}`,
-        done: ({ amount }) =>
-          amount < left
-            ? `The grant is taken back. Open holds have ${count(left - amount)} of it, or have just spent that. The customer keeps only what they spend.`
-            : `Took back ${count(amount)}.`,
+        done: ({ amount }) => (amount < left ? inPart(amount) : `Took back ${count(amount)}.`),
       }),
     };
   });

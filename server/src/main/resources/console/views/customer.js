@@ -1,12 +1,14 @@
 /** The top of a workspace's page: its plan, limits and grants. */
+
 import { address, element, heading, instant, note, remark, table } from "../widgets.js";
 import { grantButton, planButton, resizeButton, takeBackButton } from "./changes.js";
 import { grantsOf } from "./grants.js";
 import { describeLimit, takesGrants } from "./limit-terms.js";
+import { describePending } from "./pending.js";
 import { pastUsageTable, usageTable } from "./usage.js";
 
 /** @typedef {import("./limit-terms.js").Limit} Limit */
-/** @typedef {{from: string, plan?: string, refused?: string}} Pending */
+/** @typedef {import("./pending.js").Pending} Pending */
 /** @typedef {{plan: string | null, suspended: boolean, itemise: boolean, pending?: Pending}} Settings */
 
 /**
@@ -64,9 +66,7 @@ export function customer(workspace, settings, limits, usage) {
 export function warnings({ suspended, pending }) {
   const texts = suspended ? ["Suspended: new charges and reservations are denied."] : [];
   if (pending) {
-    const change = pending.plan
-      ? `A change to the plan “${pending.plan}”`
-      : "A change of its settings";
+    const change = describePending(pending);
     texts.push(
       pending.refused
         ? `${change} was refused at ${instant(pending.from)}: ${pending.refused}.`

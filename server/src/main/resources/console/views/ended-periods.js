@@ -6,6 +6,7 @@ import { pastUsageTable, taken } from "./usage.js";
 
 /** Longer than any month, and within the 40 periods that a daily limit keeps. */
 const DAYS_BACK = 35;
+const NOON = "12:00";
 
 /**
  * Nothing at all if `unlessEmpty` is set and there are none to show.
@@ -37,28 +38,33 @@ export async function endedPeriods(workspace, { unlessEmpty = false } = {}) {
 }
 
 /**
- * A field for a day, and the periods that held its noon. Nodes keep the last 40 of each limit.
+ * Fields for a day and a time, and the periods that held that instant. Nodes keep the last 40 of each limit.
  * @param {string} workspace
  */
 export function periodsOfADay(workspace) {
   const field = element("input", { type: "date", ariaLabel: "Day" });
-  const day = remembered("day", field, () => refresh().catch(() => patch(periods)));
+  const changed = () => refresh().catch(() => patch(periods));
+  const day = remembered("day", field, changed);
+  const time = remembered("time", element("input", { type: "time", ariaLabel: "Time" }), changed);
+  time.value ||= NOON;
+  const chosen = () => day.value && `${day.value}T${time.value || NOON}:00Z`;
   const periods = element("div", {});
   async function refresh() {
-    const asked = day.value;
+    const asked = chosen();
     const read =
       asked &&
-      (await call(`${pathOf(workspace)}/usage?include_deleted=true&at=${asked}T12:00:00Z`, {
+      (await call(`${pathOf(workspace)}/usage?include_deleted=true&at=${asked}`, {
         tolerated: ["invalid", "not_found"],
       }));
-    if (asked !== day.value) {
+    if (asked !== chosen()) {
       return;
     }
     const shown = read?.ok
       ? pastUsageTable(read.usage)
       : note(`That day could not be read: ${read?.message}.`);
-    patch(periods, ...(read ? [shown] : []));
+    const kept = note("A limit is left out if that is not among its last 40 periods.");
+    patch(periods, ...(read ? [shown] : []), ...(read?.ok ? [kept] : []));
   }
-  const choice = element("label", { className: "buttons choice" }, "At noon UTC on", day);
+  const choice = element("div", { className: "buttons choice" }, "In UTC, at", day, time);
   return { root: element("div", {}, heading("Any past period"), choice, periods), refresh };
 }

@@ -4,16 +4,16 @@ import { describeLimit } from "./limit-terms.js";
 
 /** @typedef {import("./limit-terms.js").Limit} Limit */
 /** @typedef {{name: string, version: number, itemise: boolean, limits: Record<string, Omit<Limit, "name">>}} Plan */
-/** @typedef {{plan: string | null, plan_version?: number, anchor?: string, time_zone?: string}} Settings */
+/** @typedef {{plan: string | null, plan_version?: number, itemise: boolean, anchor?: string, time_zone?: string}} Settings */
 /** @typedef {{name: string, key: string, left: number, expires_at: string}} Grant */
-/** @typedef {{settings: Settings, limits: Limit[], grants: Grant[], plans: Plan[]}} Before */
+/** @typedef {{settings: Settings, limits: Limit[], grants: Grant[], plans: Plan[], replaced: string[]}} Before */
 
 /**
  * @param {Before} before
  * @param {Plan} plan
  * @returns {string[]}
  */
-export function planEffects({ settings, limits, grants, plans }, plan) {
+export function planEffects({ settings, limits, grants, plans, replaced }, plan) {
   const given = Object.entries(plan.limits).map(([name, terms]) =>
     withCalendar({ ...terms, name }, settings),
   );
@@ -30,18 +30,70 @@ export function planEffects({ settings, limits, grants, plans }, plan) {
   return [
     ...given.flatMap((next) => {
       const now = limits.find(({ name }) => name === next.name);
-      return now ? changed(now, next, grantsOn(now)) : [`It gains “${next.name}”: ${whole(next)}.`];
+      const mayReturn = replaced.includes(next.name) && !(now && isSameLimit(now, next));
+      return [
+        ...(now ? changed(now, next, grantsOn(now)) : [`It gains “${next.name}”: ${whole(next)}.`]),
+        ...(mayReturn ? [returning(next)] : []),
+      ];
     }),
     ...lost.map(
       (limit) =>
-        `It loses “${limit.name}”${isKnown ? "" : `, if that came from “${settings.plan}”`}: ${whole(limit)}.${stranded(grantsOn(limit))}`,
+        `It loses “${limit.name}”${isKnown ? "" : `, if that came from “${settings.plan}”`}: ${whole(limit)}.${stranded(grantsOn(limit))}${overridesEnd(limit)}`,
     ),
     ...kept.map((limit) => `It keeps “${limit.name}”, which is not from its plan.`),
     ...demandsOnCallers(limits, [...given, ...kept], isKnown),
-    ...(last && last.itemise !== plan.itemise
-      ? [`That plan ${plan.itemise ? "itemises" : "does not itemise"} usage, unlike its last.`]
-      : []),
+    ...itemising(settings, last, plan),
   ];
+}
+
+/**
+ * A workspace's own setting outranks its plan's, and a read shows only which is in force.
+ * @param {Settings} settings
+ * @param {Plan | undefined} last
+ * @param {Plan} plan
+ */
+function itemising({ itemise, plan: name }, last, plan) {
+  const isItsOwn = last ? last.itemise !== itemise : !name && itemise;
+  return itemise === plan.itemise || isItsOwn
+    ? []
+    : [
+        `Its usage will ${plan.itemise ? "" : "no longer "}be itemised, unless the workspace has a setting of its own.`,
+      ];
+}
+
+/** @param {Limit} limit */
+function returning({ name }) {
+  return `It has had another limit named “${name}” in this period. If that is the same one, it goes on with the usage and the grants that it had.`;
+}
+
+/** @param {Limit} limit */
+function overridesEnd({ per }) {
+  return per ? ` Every ${per}'s override of it ends.` : "";
+}
+
+/**
+ * @param {Limit} now
+ * @param {Limit} next
+ */
+function isSameLimit(now, next) {
+  return !restarts(now, next) && !differ(now, next, "anchor", "time_zone", "soft");
+}
+
+/**
+ * @param {Limit} now
+ * @param {Limit} next
+ */
+function restarts(now, next) {
+  return differ(now, next, "meter", "per", "period", "every", "sliding");
+}
+
+/**
+ * @param {Limit} now
+ * @param {Limit} next
+ * @param {(keyof Limit)[]} fields
+ */
+function differ(now, next, ...fields) {
+  return fields.some((field) => now[field] !== next[field]);
 }
 
 /**
@@ -70,28 +122,27 @@ function whole(limit) {
  * @param {Grant[]} grants
  */
 function changed(now, next, grants) {
-  /** @param {(keyof Limit)[]} fields */
-  const differ = (...fields) => fields.some((field) => now[field] !== next[field]);
-  const restarts = differ("meter", "per", "period", "every", "sliding");
-  const moves = differ("anchor", "time_zone");
+  const moves = differ(now, next, "anchor", "time_zone");
   if (describeLimit(now) === describeLimit(next) && !moves) {
     return now.limit === next.limit
       ? []
       : [`“${now.name}” goes from ${count(now.limit)} to ${count(next.limit)}.`];
   }
-  const period = restarts
-    ? " Its usage so far does not carry over."
+  const period = restarts(now, next)
+    ? ` Its usage so far does not carry over.${overridesEnd(now)}`
     : moves
       ? " Its periods move, and its usage so far still counts."
       : "";
   const takesCredit =
-    !differ("meter") && !next.per && !next.sliding && next.period !== "concurrent";
+    !differ(now, next, "meter") && !next.per && !next.sliding && next.period !== "concurrent";
   const credit = !takesCredit
     ? stranded(grants)
     : period && grants.length > 0
       ? ` Of the ${left(grants)} that its grants have left, credit moves along, and grants for this period alone end.`
       : "";
-  return [`“${now.name}” goes from ${whole(now)} to ${whole(next)}.${period}${credit}`];
+  const softness =
+    !period && differ(now, next, "soft") ? " What it has used comes off this period's size." : "";
+  return [`“${now.name}” goes from ${whole(now)} to ${whole(next)}.${period}${softness}${credit}`];
 }
 
 /** @param {Grant[]} grants */

@@ -24,7 +24,7 @@ import { holdOwners } from "./hold-owners.js";
 import { noWorkspace } from "./no-workspace.js";
 import { workspaceList } from "./workspace-list.js";
 
-/** @typedef {{key: string, amounts: import("../api.js").Amounts, decided_at: string, expires_at: string, limits?: string[], share: number | null, of?: string}} Hold */
+/** @typedef {{key: string, amounts: import("../api.js").Amounts, decided_at: string, expires_at: string, limits?: string[], share: number | null, of?: string, own?: string[]}} Hold */
 /** @typedef {{range: number, name: string, free: number, used: number}} Allotment */
 
 const MAX_RANGES = 256;
@@ -112,7 +112,10 @@ function workspaceDetails(workspace) {
       largestFirst(
         held.items,
         usage.filter((row) => !row.deleted),
-      ),
+      ).map((hold) => ({
+        ...hold,
+        own: limits.filter((it) => it.per && hold.limits?.includes(it.name)).map((it) => it.name),
+      })),
     );
     const [home] = allotted.items;
     patch(
@@ -207,6 +210,18 @@ function percent(share) {
   return PERCENT.format(share < 1 ? Math.min(share, 0.999) : share);
 }
 
+/**
+ * The sizes of a subject's own limits are on its page.
+ * @param {Hold} hold
+ */
+function shareCell({ share, of, own = [] }) {
+  const subjects = own.length > 0 ? `its subject's own ${own.join(", ")}` : "";
+  if (share === null) {
+    return subjects ? `on ${subjects}` : "none in this period";
+  }
+  return remark(percent(share), `of ${of}${subjects && `, and on ${subjects}`}`);
+}
+
 /** @param {string} workspace */
 function holdList(workspace) {
   const owners = holdOwners(workspace);
@@ -220,10 +235,7 @@ function holdList(workspace) {
       return table(holds, {
         Key: ({ key }) => element("a", { href: address("key", { workspace, key }) }, key),
         Amounts: (hold) => amounts(hold.amounts),
-        "Of a limit": (hold) =>
-          hold.share === null
-            ? "none in this period"
-            : remark(percent(hold.share), `of ${hold.of}`),
+        "Of a limit": shareCell,
         Since: (hold) => instant(hold.decided_at),
         Expires: (hold) => instant(hold.expires_at),
         ...(onThePage.some(owners.isOwned) && { Subject: owners.cell }),
