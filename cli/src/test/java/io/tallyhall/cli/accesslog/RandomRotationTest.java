@@ -80,8 +80,10 @@ class RandomRotationTest {
   void everyLineIsBilledOnceOrNamed(int seed) throws Exception {
     random = new Random(seed);
     boolean forgets = seed % 2 == 0;
+    // Reading all logs again would make up for a file that had been skipped.
+    int kinds = seed % 4 < 2 ? 22 : 24;
     for (int step = 0; step < 120; step++) {
-      switch (random.nextInt(24)) {
+      switch (random.nextInt(kinds)) {
         case 0, 1 -> rotateByNumber();
         case 2 -> quiet(Files.move(log, newName()));
         case 3 -> copyAndTruncate();
@@ -89,9 +91,9 @@ class RandomRotationTest {
         case 5 -> restart();
         case 6, 7 -> cluster.health = Health.values()[random.nextInt(Health.values().length)];
         case 8 -> cluster.health = Health.WELL;
-        case 9 -> rotatesInAScan = true;
-        case 10 -> restoreTheCluster();
-        case 11 -> takeOrUseACopyOfTheState();
+        case 9, 10, 11 -> rotatesInAScan = true;
+        case 22 -> restoreTheCluster();
+        case 23 -> takeOrUseACopyOfTheState();
         case 12 -> forgetIf(forgets);
         case 13, 14, 15 -> poll();
         default -> write();
@@ -113,6 +115,20 @@ class RandomRotationTest {
     settled.addAll(forgets ? named("key") : Set.of());
     settled.addAll(onlyInDamagedFiles);
     assertThat(settled).containsAll(good);
+  }
+
+  @Test
+  void aRotationWhileTheOldestFileIsReadSkipsNoOther() throws Exception {
+    Files.writeString(log, line("bad", 1, "1.5") + "\n");
+    for (int i = 0; i < 3; i++) {
+      writeGoodLine();
+      rotateByNumber();
+    }
+    rotatesInAScan = true;
+
+    assertThat(follower.catchUp(Duration.ofMinutes(1)).isComplete()).isTrue();
+    assertThat(rotatesInAScan).isFalse();
+    assertThat(cluster.bills()).containsExactlyInAnyOrderElementsOf(good);
   }
 
   @Test
