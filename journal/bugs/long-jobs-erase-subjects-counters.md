@@ -10,6 +10,6 @@
 
 **A wrong guess.** 64 KiB seemed enough. But 64 windows with the longest numbers take 40 KB, which leaves sure room for only about 250 counters.
 
-**Cost.** Each call reads and writes the whole row, so a subject with thousands of counters is slower. Late reports are not refused, so with the largest amounts and thousands of new limits they could still outgrow a row. From format 8, a workspace may have only 512 such limits whose counters can be read (`SubjectRowBoundsTest`).
+**Cost.** Each call reads and writes the whole row, so a subject with thousands of counters is slower. Late reports are not refused, so with the largest amounts and thousands of new limits they could still outgrow a row. From format 8, a workspace may have only 512 such limits whose counters can be read (`SubjectRowBoundsTest`). A model then found by calculation that full windows on all of those could still pass the bound. From format 9 such a row shortens its windows to 16 slots, so that their oldest work leaves later, and drops no counter.
 
 **Tests.** `LargeSubjectTest` and `SegmentedTableTest.valuesLargerThanASegmentComeAndGoBesideSmallOnes`.

@@ -103,8 +103,28 @@ class SubjectRowBoundsTest {
         .isGreaterThan(SegmentedTable.MAX_VALUE_BYTES);
   }
 
-  /** Each counter has the longest numbers that work and refunds can give it. */
+  @Test
+  void norDoFullWindowsOfAllThoseLimitsMakeItDropACounter() {
+    SubjectRow row = fullRowAfter(0);
+    LimitSpec sliding = each(PeriodKind.DAY).withSliding(true);
+    for (int i = 0; i < LimitBounds.MOST_WITH_COUNTERS + LimitSet.MAX_LIVE_LIMITS; i++) {
+      Limit limit = Limit.first(SubjectRow.FULL_COUNTERS + i, "l", 0, sliding, 0, 1, 1);
+      for (int slot = 0; slot <= 50; slot++) {
+        long atMs = Rig.START_MS + slot * DAY_MS / 50;
+        row.count(limit, Period.ALL_TIME, Use.RECORD, 0, Rules.MAX_AMOUNT, 0, atMs);
+      }
+    }
+    assertThat(bytesOf(row)).isGreaterThan(SegmentedTable.MAX_VALUE_BYTES);
+    row.shortenWindows();
+    assertThat(bytesOf(row)).isLessThan(SegmentedTable.MAX_VALUE_BYTES);
+  }
+
   private static int bytesOfAFullRowAfter(int limits) {
+    return bytesOf(fullRowAfter(limits));
+  }
+
+  /** Each counter has the longest numbers that work and refunds can give it. */
+  private static SubjectRow fullRowAfter(int limits) {
     SubjectRow row = SubjectRow.empty(1, 0, ANN, Per.SUBJECT);
     for (int i = 0; i < SubjectRow.FULL_COUNTERS + 2 * limits; i++) {
       boolean isHeld = i < SubjectRow.FULL_COUNTERS;
@@ -118,6 +138,10 @@ class SubjectRowBoundsTest {
         row.count(limit, period, Use.HOLD, 0, Rules.MAX_AMOUNT, 0, startMs);
       }
     }
+    return row;
+  }
+
+  private static int bytesOf(SubjectRow row) {
     ByteWriter encoded = new ByteWriter();
     row.write(encoded);
     return encoded.size();

@@ -129,9 +129,14 @@ public final class Subjects extends TablePart<Subjects> {
     if (row.isEmpty()) {
       drop(row);
     } else if (!put(row, row.dueMs(limitSet, ledger.timeMs()), limitSet)) {
-      // Only with thousands of limits from before cluster format 8, which bounds their number.
-      row.squeeze(limitSet);
-      put(row, row.dueMs(limitSet, ledger.timeMs()), limitSet);
+      if (ledger.usesFormat9()) {
+        row.shortenWindows();
+      }
+      if (!put(row, row.dueMs(limitSet, ledger.timeMs()), limitSet)) {
+        // Only with thousands of limits from before cluster format 8, which bounds their number.
+        row.squeeze(limitSet);
+        put(row, row.dueMs(limitSet, ledger.timeMs()), limitSet);
+      }
     }
   }
 

@@ -50,6 +50,9 @@ public final class SubjectRow {
 
   private static final int FULL_BYTES = 128 << 10;
 
+  /** A full row has room for this many in the window of every limit that it can have. */
+  private static final int FEW_SLOTS = 16;
+
   private static final int FORMAT_6_COUNTERS = 224;
 
   // The flags below the number of counters.
@@ -509,6 +512,11 @@ public final class SubjectRow {
     ByteWriter encoded = new ByteWriter();
     write(encoded);
     return counters.size() >= FULL_COUNTERS || encoded.size() >= FULL_BYTES;
+  }
+
+  /** The oldest work then leaves each window later, and none sooner. */
+  public void shortenWindows() {
+    counters.forEach(counter -> counter.window = counter.window.within(FEW_SLOTS));
   }
 
   /** Loses counters and counts work for too long, so as to fit the 16 KiB of cluster format 6. */
