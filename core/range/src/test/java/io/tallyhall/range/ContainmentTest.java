@@ -66,6 +66,26 @@ class ContainmentTest {
   }
 
   @Test
+  void aMergeThatWouldThrowIsFoundOutBeforeItIsLogged() {
+    Rig rig = Rig.withLimit(100, 2);
+    List<Throwable> contained = new ArrayList<>();
+    rig.faults = (_, cause) -> contained.add(cause);
+    rig.charge(rig.keyIn(1), 10);
+    Rig.Range home = rig.ranges.getFirst();
+    Rig.Range slice = rig.ranges.getLast();
+    List<byte[]> image = Rig.imageOf(slice.machine);
+    assertThat(home.machine.rehearsesMerge(slice.bounds, image.iterator())).isTrue();
+    rig.assertSound();
+
+    image.add(new byte[] {-1});
+
+    assertThat(home.machine.rehearsesMerge(slice.bounds, image.iterator())).isFalse();
+    assertThat(contained).hasSize(1);
+    assertThat(rig.charge(rig.keyIn(0), 10).status()).isEqualTo(Status.ALLOWED);
+    assertThat(rig.usage().used()).isEqualTo(20);
+  }
+
+  @Test
   void aCallThatThrowsFailsAloneAndItsKeyIsFreeAgain() {
     Rig rig = containing(Rig.withLimit(100, 1));
     rig.pass(2_000);

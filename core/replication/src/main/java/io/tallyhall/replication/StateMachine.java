@@ -75,6 +75,14 @@ public interface StateMachine {
   }
 
   /**
+   * Whether {@link #absorb} gets through on a copy. Once a merge is logged, a bug in it stops both
+   * ranges.
+   */
+  default boolean rehearsesMerge(Bounds right, Iterator<byte[]> image) {
+    return true;
+  }
+
+  /**
    * Applies a merge: takes in the image of the range that follows. This replica does not lead
    * meanwhile.
    */

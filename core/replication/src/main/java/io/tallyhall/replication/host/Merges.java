@@ -108,7 +108,9 @@ public final class Merges {
     List<Long> signers = Absorption.signersOf(right.raft().appliedHistory());
     var merge =
         new Absorption(rightGroup, right.raft().applied(), stateOf(right).config(), signers, image);
-    return fits(image) && left.reshaping().proposeAlone(AppliedState.ABSORB, merge.encode());
+    return fits(image)
+        && stateOf(left).machine().rehearsesMerge(stateOf(right).bounds(), image.iterator())
+        && left.reshaping().proposeAlone(AppliedState.ABSORB, merge.encode());
   }
 
   /**

@@ -80,6 +80,12 @@ final class WatchedRange implements StateMachine {
   }
 
   @Override
+  public boolean rehearsesMerge(Bounds right, Iterator<byte[]> image) {
+    image.next();
+    return range.rehearsesMerge(right, image);
+  }
+
+  @Override
   public void absorb(Bounds right, Iterator<byte[]> image) {
     ByteReader label = new ByteReader(image.next());
     range.absorb(right, image);
