@@ -11,7 +11,7 @@ Three scripts ended nodes of 0.8.0 with legal calls. Each time something was adm
 | Reserve by the limit's size | Records, overrides and refunds pass the size. |
 | **Reserve half of the greatest row** | Chosen. It covers full use with ordinary amounts, and one limit counts what it did. The greatest amounts in every period take twice the budget at most, which is half of the heap. |
 
-The reservation is a second figure beside the use, and peers tell each other both. With one figure, a cluster that 0.8.0 had filled with rate-limited users would have come out of its upgrade far over its budget. It would have refused every hold, split and snapshot, though its heap was half empty. So a node that has reserved more than it has refuses only what reserves more. It needs one last stop, at 3/2 of the budget in real use.
+The reservation is a second figure beside the use, and peers tell each other both. With one figure, a cluster that 0.8.0 had filled with rate-limited users would have come out of its upgrade far over its budget. It would have refused every hold, split and snapshot, though its heap was half empty. So a node that has reserved more than it has refuses only what reserves more. It needs one last stop, at 9/8 of the budget in real use. At first that was 3/2, and a node that came back from 0.8.0 then refused every other workspace's holds.
 
 ## Subjects' alerts
 

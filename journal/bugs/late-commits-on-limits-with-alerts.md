@@ -1,6 +1,6 @@
 # Late commits on limits with alerts stalled other workspaces
 
-**Found by** a model that tested 0.8.0 on real processes. The call fuzzer found the last three causes once it compared charged work with real work.
+**Found by** a model that tested 0.8.0 on real processes. The call fuzzer found the last four causes once it compared charged work with real work.
 
 **How it showed.** One batch of 1,000 commits from an ended minute made another workspace wait 4.7 s, or over 60 s with 64 limits. It now waited 0.07 s.
 
@@ -13,6 +13,7 @@
 | No review was charged to the allowance. | `AlertWork` charges it, and calls that need one then wait for the next entry. |
 | Each opened period, transfer and batch of claims was reviewed, and each batch of sent alerts. | The first three have an allowance of their own, beyond which the review is left to the next look or census. The last needs none. |
 | Finding a watch went through all of them. | Long lists have an index (`WatchList`). |
+| A refund read and wrote its subject's whole row once for each limit. | It does so once. |
 | Reaching an old hold's period rewrites all the packed ones. | `PastPeriodWork` charges that. |
 
 **Cost.** A flood of ends that each close a period takes about four of them an entry.

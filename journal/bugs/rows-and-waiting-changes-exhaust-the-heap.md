@@ -6,7 +6,9 @@
 
 **Cause.** Both were admitted at their first size. A row was checked only when it was made, at 20 bytes a limit, and a change with `from` as a resize. Neither may be refused later.
 
-**Fix.** Both reserve their room when they are admitted. A row reserves by its workspace's limits (`RowSizes`), and a new limit must fit all the rows that it lengthens. A waiting change reserves its new limits, with their wallets and watches. An override is admitted too.
+**Fix.** Both reserve their room when they are admitted. A row reserves by its workspace's limits (`RowSizes`), and a new limit must fit all the rows that it lengthens. A waiting change reserves its new limits, with their wallets and watches. An override is admitted too, and so is a plan, which the call fuzzer found.
+
+**A cluster that this has stopped** has that state in its logs. Long rows now keep an eighth to spare, and not a half, so two of the script's three nodes came back on their 128 MB. All three did on 160 MB.
 
 **Cost.** A subject with several limits counts for more, and one with a sliding limit for 580 bytes more. A split passes once over the rows that it moves. With one limit, as many subjects fit as before.
 

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * In whatever order a workspace gets its limits, ranges, holds and grants, it stops at its share.
@@ -133,10 +132,7 @@ class SplitWorkspaceMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "home knows only the budgets of its peers",
-      withExceptions = AssertionError.class)
-  void limitsStayWithinTheBudgetOfASmallNodeThatHomeDoesNotHear() throws IOException {
+  void limitsStayWithinTheBudgetOfASmallNodeThatIsNoPeerOfHome() throws IOException {
     cluster = MemoryCluster.found(List.of("a", "b", "c", "d", "e", "f", "g", "h", "i"), 1);
     cluster.names.forEach(name -> cluster.node(name).limitState(16 * BUDGET));
     take(1, 1, n -> put(BIG, n, PeriodKind.MONTH));

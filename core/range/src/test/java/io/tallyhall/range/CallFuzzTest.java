@@ -3,6 +3,7 @@ package io.tallyhall.range;
 import static java.util.stream.Collectors.joining;
 
 import io.tallyhall.steps.Steps;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,8 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  *
  * <p>For a hunt, {@code -DfuzzSeeds} says how many seeds to run, and {@code -DfirstSeed} where to
  * begin. With {@code -DfuzzLargePercent=0} there are no floods or habits, which take most of the
- * time. {@code -DfuzzCrowdPercent} of the seeds end with a {@link FuzzedCrowd}. A failure shows the
- * last {@code -DfuzzLines} lines of its story.
+ * time. A failure shows the last {@code -DfuzzLines} lines of its story.
  */
 class CallFuzzTest {
   static LongStream seeds() {
@@ -27,13 +27,23 @@ class CallFuzzTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void noWorkspaceHarmsItsRange(long seed) {
-    Steps.counting(() -> run(seed));
+    Steps.counting(() -> run(seed, FuzzedRun::run));
   }
 
-  private static void run(long seed) {
+  static LongStream seedsOfCrowds() {
+    return seeds().limit(Math.max(1, seeds().count() * 3 / 10));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seedsOfCrowds")
+  void aCrowdTakesOnlyWhatIsCounted(long seed) {
+    Steps.counting(() -> run(seed, FuzzedRun::runWithACrowd));
+  }
+
+  private static void run(long seed, Consumer<FuzzedRun> kind) {
     FuzzedRun run = new FuzzedRun(seed);
     try {
-      run.run();
+      kind.accept(run);
     } catch (RuntimeException | AssertionError failure) {
       String story =
           run.story.stream()

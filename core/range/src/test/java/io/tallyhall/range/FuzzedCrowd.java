@@ -40,11 +40,11 @@ final class FuzzedCrowd {
     this.dice = dice;
     isExtreme = dice.chance(25);
     users =
-        IntStream.range(0, dice.pick(20, 150))
+        IntStream.range(0, dice.pick(20, 150, 150, 150))
             .mapToObj(i -> Party.of("user" + i % 100, "member" + i))
             .toList();
     int kind = dice.below(5);
-    for (int i = dice.pick(3, 12, 24); i > 0; i--) {
+    for (int i = dice.pick(3, 12, 12, 24); i > 0; i--) {
       limits.add(new PlanLimit("crowd" + i, newSpec(kind < 4 ? kind : dice.below(4)), size()));
     }
   }

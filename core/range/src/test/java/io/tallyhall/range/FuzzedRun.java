@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -26,7 +27,7 @@ final class FuzzedRun {
   private static final long PATIENCE_MS = 60_000;
 
   /** For the periods, spans and hours of history that a range's limits go on to have. */
-  private static final long SLACK_BYTES = 24 << 10;
+  private static final long SLACK_BYTES = 8 << 10;
 
   private static final Request ALL_USAGE = new Request.ReadUsage(SHOP, null, true);
 
@@ -53,6 +54,17 @@ final class FuzzedRun {
   }
 
   void run() {
+    run(() -> 40 + dice.below(160));
+  }
+
+  /** The crowd comes last, since its limits by the minute would make any long leap slow. */
+  void runWithACrowd() {
+    largeEventsLeft = 0;
+    run(() -> dice.below(20));
+    crowd();
+  }
+
+  private void run(IntSupplier steps) {
     List<Runnable> events =
         dice.favouring(
             List.of(
@@ -80,7 +92,7 @@ final class FuzzedRun {
     if (dice.chance(50)) {
       split();
     }
-    for (int left = 40 + dice.below(160); left > 0; left--) {
+    for (int left = steps.getAsInt(); left > 0; left--) {
       if (dice.chance(75)) {
         decide(calls.next());
       } else {
@@ -91,12 +103,8 @@ final class FuzzedRun {
     decide(ALL_USAGE);
     assertReplicasAgree();
     CostLaws.assertHoldsWhatItCounts(rig);
-    if (dice.chance(Integer.getInteger("fuzzCrowdPercent", 25))) {
-      crowd();
-    }
   }
 
-  /** It comes last, since its limits by the minute would make any long leap slow. */
   private void crowd() {
     upgrade();
     var resume = new WorkspaceChange.Put(WorkspaceEdit.NONE.suspending(false), rig.millis());

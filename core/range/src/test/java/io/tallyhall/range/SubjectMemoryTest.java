@@ -100,8 +100,10 @@ class SubjectMemoryTest {
     assertThat(rig.ask(Decide.reserve("other", "k", tokens(1), DAY_MS)).status())
         .isEqualTo(Status.ALLOWED);
 
-    assertThat(chargeUsers(3_000)).isBetween(500, 2_000);
-    assertThat(rig.usedBytes()).isLessThan(BUDGET * 8 / 5);
+    assertThat(chargeUsers(3_000)).isBetween(300, 2_000);
+    assertThat(rig.usedBytes()).isLessThan(BUDGET * 5 / 4);
+    assertThat(rig.ask(Decide.reserve("other", "l", tokens(1), DAY_MS)).status())
+        .isEqualTo(Status.ALLOWED);
   }
 
   private void begin(LimitSpec spec, int ways) {

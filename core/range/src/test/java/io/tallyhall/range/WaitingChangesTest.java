@@ -118,7 +118,7 @@ class WaitingChangesTest {
 
     passTheInstant(rig);
 
-    assertThat(rig.usedBytes()).isBetween(BUDGET, BUDGET * 8 / 5);
+    assertThat(rig.usedBytes()).isBetween(BUDGET / 2, BUDGET * 5 / 4);
     assertThat(moving)
         .hasSize(200)
         .allMatch(

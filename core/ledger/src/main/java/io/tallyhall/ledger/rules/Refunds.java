@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.rules;
 
 import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.command.Command;
@@ -16,7 +17,9 @@ import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.ledger.state.PartyClaims;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -131,16 +134,23 @@ public final class Refunds {
     // A replaced limit may have got credit back, which must move on.
     ledger.accounts().noteDue(account);
     Party party = Details.partyOf(pending.details());
+    Map<Per, SubjectRow> rows = new EnumMap<>(Per.class);
     for (Claim.Line line : pending.claim().lines()) {
       Limit limit = account.limitSet().limit(line.limit());
 
       if (limit.spec().isPooled()) {
         account.touch(limit.id(), pending.claim().timeMs()).count(work.in(limit, line.period()));
       } else if (PartyClaims.applies(limit.spec(), party)) {
-        SubjectRow row = ledger.subjects().of(account, party, limit.spec().per());
+        SubjectRow row =
+            rows.computeIfAbsent(
+                limit.spec().per(), per -> ledger.subjects().of(account, party, per));
         Rulebook.of(ledger).countRefund(row, account, line, work, pending.claim().timeMs());
-        ledger.subjects().store(row, account.limitSet(), ledger);
+        if (!ledger.usesFormat9()) {
+          ledger.subjects().store(row, account.limitSet(), ledger);
+          rows.clear();
+        }
       }
     }
+    rows.values().forEach(row -> ledger.subjects().store(row, account.limitSet(), ledger));
   }
 }

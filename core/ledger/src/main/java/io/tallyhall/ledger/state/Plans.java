@@ -246,6 +246,13 @@ public final class Plans implements LedgerPart<Plans> {
     }
   }
 
+  public long heapBytesAddedBy(Plan put) {
+    StoredPlan stored = get(put.name());
+    return 2L
+        * LIMIT_BYTES
+        * (put.limits().size() - (stored == null ? 0 : stored.plan().limits().size()));
+  }
+
   @Override
   public long heapBytes() {
     Plan copied = copy.plan();

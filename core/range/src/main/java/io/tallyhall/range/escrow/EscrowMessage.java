@@ -177,8 +177,12 @@ sealed interface EscrowMessage
       long census,
       List<BudgetStatus> statuses,
       long noExpiryBeforeMs,
-      ExpiryOutlook expiries)
+      ExpiryOutlook expiries,
+      long freeHeapBytes)
       implements EscrowMessage {
+    /** Only an answer to a census tells the free heap, from cluster format 9. */
+    static final long UNTOLD = -1;
+
     Bounds bounds() {
       return new Bounds(holder.first(), last);
     }
@@ -199,8 +203,11 @@ sealed interface EscrowMessage
                 to.varint(status.round()).varint(status.want());
               });
       out.varint(noExpiryBeforeMs);
-      if (!expiries.equals(ExpiryOutlook.UNTOLD)) {
+      if (!expiries.equals(ExpiryOutlook.UNTOLD) || freeHeapBytes != UNTOLD) {
         expiries.write(out);
+      }
+      if (freeHeapBytes != UNTOLD) {
+        out.varint(freeHeapBytes);
       }
       return out.toArray();
     }
@@ -224,7 +231,8 @@ sealed interface EscrowMessage
                       from.varint(),
                       from.varint())),
           in.varint(),
-          in.remaining() == 0 ? ExpiryOutlook.UNTOLD : ExpiryOutlook.read(in));
+          in.remaining() == 0 ? ExpiryOutlook.UNTOLD : ExpiryOutlook.read(in),
+          in.remaining() == 0 ? UNTOLD : in.varint());
     }
   }
 }
