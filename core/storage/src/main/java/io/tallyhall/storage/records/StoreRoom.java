@@ -86,10 +86,15 @@ final class StoreRoom {
     return (long) Math.max(0, blocks + room);
   }
 
-  /** Leaves an eighth of the free memory for the records that arrive during the merge. */
+  /**
+   * Leaves an eighth of the free memory for the records that arrive during the merge. A short disk
+   * still joins small files, since every export adds one.
+   */
   boolean fitsMerge(long diskBytes, long memoryBytes) {
     long free = settings.memoryBytes() - indexBytes() - mergingBytes;
-    return fitsOnDisk(diskBytes) && memoryBytes <= free - free / 8;
+    boolean isSmall = diskBytes <= settings.reserveBytes() / 16;
+    return (isSmall ? fitsInReserve(diskBytes) : fitsOnDisk(diskBytes))
+        && memoryBytes <= free - free / 8;
   }
 
   boolean fitsOnDisk(long bytes) {

@@ -23,6 +23,21 @@ class FullStoreTest {
   private static final long HOUR_MS = TimeUnit.HOURS.toMillis(1);
 
   @Test
+  void aShortDiskStillJoinsTheSmallFilesThatExportsLeave() throws IOException {
+    TestStore shortOfDisk = new TestStore(1);
+    shortOfDisk.machine.disk().setCapacity(StorageSettings.TINY.reserveBytes() / 2);
+    shortOfDisk.machine.advanceMillis(1_000);
+
+    for (int round = 0; round < 40; round++) {
+      shortOfDisk.store.put(shortOfDisk.anyPosition(), shortOfDisk.now(), new byte[1], 1);
+      shortOfDisk.export(Bounds.ALL);
+    }
+
+    assertThat(shortOfDisk.store.hasRoom()).isFalse();
+    assertThat(shortOfDisk.store.stats().files()).isLessThan(16);
+  }
+
+  @Test
   void expiryFreesADiskWithNoRoomForTheManifest() throws IOException {
     TestStore node = new TestStore(1);
     node.putMany(5_000);

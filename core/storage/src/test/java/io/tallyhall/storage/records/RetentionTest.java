@@ -38,6 +38,19 @@ class RetentionTest {
   }
 
   @Test
+  void aTableThatNeverFillsDoesNotKeepItsWindowForLonger() {
+    node.putMany(10);
+    for (long passedMs = 0; passedMs < 26 * HOUR_MS; passedMs += 10_000) {
+      node.machine.advanceMillis(10_000);
+      if (passedMs == 20 * HOUR_MS) {
+        node.flush();
+      }
+    }
+
+    assertThat(node.store.stats().records()).isZero();
+  }
+
+  @Test
   void aShortJumpOfTheClockForgetsNothing() {
     Map<Position, String> records = node.putMany(500);
     node.machine.advanceMillis(HOUR_MS);
