@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LyingDiskTest {
   private final TestCluster cluster = new TestCluster();
@@ -213,6 +214,25 @@ class LyingDiskTest {
     b.start();
     cluster.add(500, 510);
     cluster.await("the wait's end", () -> a.view(RANGE).waitsFor() == ReplicaView.Wait.NOTHING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a snapshot cannot carry the gaps in its sender's records",
+      withExceptions = AssertionError.class)
+  void aRangeWithOneBadBlockBesideADeadNodeServesItsOtherKeys() {
+    cluster.isolate(c);
+    cluster.add(0, 500);
+    cluster.run(1_500);
+    b.cutPower();
+    List<String> files = a.machine.disk().list();
+    a.machine
+        .disk()
+        .rot(files.stream().filter(it -> it.startsWith("records-")).findFirst().orElseThrow(), 0);
+    cluster.acknowledged.forEach(a::hasRecord);
+    cluster.heal();
+
+    cluster.add(500, 510);
   }
 
   @Test

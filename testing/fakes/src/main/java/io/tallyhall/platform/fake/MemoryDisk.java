@@ -111,6 +111,21 @@ public final class MemoryDisk implements Disk {
     requireNonNull(files.get(name), name).flipBit(offset, random.nextInt(Byte.SIZE));
   }
 
+  /** Puts bytes of one place in another, which counts as rot. False if they were alike. */
+  public boolean misdirect(String from, int fromOffset, String to, int toOffset, int length) {
+    MemoryFile source = requireNonNull(files.get(from), from);
+    MemoryFile target = requireNonNull(files.get(to), to);
+    boolean differs = false;
+    for (int i = 0; i < length; i++) {
+      byte bits = (byte) (source.byteAt(fromOffset + i) ^ target.byteAt(toOffset + i));
+      if (bits != 0) {
+        target.flip(toOffset + i, bits);
+        differs = true;
+      }
+    }
+    return differs;
+  }
+
   /** Whether a flipped bit is still in some file. */
   public boolean holdsRot() {
     return files.values().stream().anyMatch(MemoryFile::holdsRot);
@@ -122,6 +137,7 @@ public final class MemoryDisk implements Disk {
     files.forEach((name, file) -> copy.files.put(name, file.copy()));
     copy.durableFiles.putAll(copy.files);
     copy.capacityBytes = capacityBytes;
+    copy.refusesFilesWhenFull = refusesFilesWhenFull;
     return copy;
   }
 

@@ -85,10 +85,18 @@ final class MemoryFile {
   }
 
   void flipBit(int offset, int bit) {
-    seen.content().array()[offset] ^= (byte) (1 << bit);
+    flip(offset, (byte) (1 << bit));
+  }
+
+  byte byteAt(int offset) {
+    return seen.content().get(offset);
+  }
+
+  void flip(int offset, byte bits) {
+    seen.content().array()[offset] ^= bits;
     rotten.put(offset, seen.content().array()[offset]);
     if (offset < durable.size()) {
-      durable.content().array()[offset] ^= (byte) (1 << bit);
+      durable.content().array()[offset] ^= bits;
     }
   }
 

@@ -38,13 +38,17 @@ public enum Fault {
   HUNG_DISK,
   /** For a spell; or between rounds, see {@link FullUntilExpiry}. */
   FULL_DISK,
-  /** A node restarts with little index memory, or with less than its records take. */
+  /**
+   * A node restarts with little index memory, or with less than its records take. Some runs also
+   * have a spell in which all nodes have little room.
+   */
   FULL_INDEX,
   /** A node is at or over its memory limit for accounts, holds and replicas. */
   FULL_HEAP,
   FAILED_SYNC,
   /** For a spell, some or all reads and listings fail, on one machine or on every one. */
   FAILED_READS,
+  /** A bit flips, or a write is misdirected. */
   BIT_ROT,
   OLD_DISK,
   /** See {@link OldDiskAtSplit}. */

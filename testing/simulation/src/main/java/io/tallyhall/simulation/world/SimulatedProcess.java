@@ -112,6 +112,7 @@ public final class SimulatedProcess implements Clock {
 
   private List<Lanes.Seat> seats(SimulatedCluster cluster) throws IOException {
     var folders = new FlatLaneFolders(machine.diskForProcess());
+    var faultless = new FlatLaneFolders(machine.disk());
     int count = LaneRoster.count(folders, machine.settings().name(), cluster.lanesForAStart());
     List<Lanes.Seat> seats = new ArrayList<>();
     for (int lane = 0; lane < count; lane++) {
@@ -121,7 +122,7 @@ public final class SimulatedProcess implements Clock {
                   new Timers(this),
                   random.random().split(),
                   cluster.networkOf(machine),
-                  folders.of(lane),
+                  new RecordWatch(machine, lane, folders.of(lane), faultless.of(lane)),
                   new Threads())
               .withZones(machine.zones())
               .withAlerts((alert, taken) -> post(alert, taken, cluster.alerts))

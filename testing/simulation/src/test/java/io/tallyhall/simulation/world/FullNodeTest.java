@@ -139,6 +139,24 @@ class FullNodeTest {
     assertThat(charge(100)).isEqualTo(100);
   }
 
+  @Test
+  void aNearlyFullNodeWithManyRangesCatchesUpAndKeepsItsRecords() {
+    start();
+    admin(new AdminRequest.Split(SHOP, 8, true, 0), AdminReply.Ranges.class);
+    charge(MORE_THAN_FIT / 2);
+    Machine small = cluster.machines().get(2);
+    long used = requireNonNull(small.process()).node().stats().records().memoryBytes();
+    small.restartWithIndexMemory(used * 13 / 10);
+    world.runFor(5 * SECOND);
+    small.kill();
+    charge(200);
+    returnToRestartedPeers(small);
+
+    assertThat(status().state()).isEqualTo("healthy");
+    assertThat(recordsOn(small)).isBetween((long) keys, keys * 101L / 100);
+    assertWithinItsRoom(small);
+  }
+
   /** The replica that missed the split still takes the new range's positions for its own. */
   @Test
   void aReplicaThatDoesNotFitGivesUpNoRecordsOfARangeThatWasSplitFromIt() {
