@@ -11,7 +11,7 @@ is compared with the stored row, stamp and payload included. The files of the sa
 Nothing is deleted, no message changes and no replica relies on another, so it works with a sender of 0.8.0 and needs no leader's leave.
 
 The size of a file is then known only at its end. Its filter is built by reading the file back, and its room is counted as it is written (`CopyBudget`).
-If the copy is too large even without all that the node has of its span, it can fit only because the sender repeats itself. Such a copy is stopped before it makes the node short of room.
+If the copy is too large even without all that the node has of its span, it can fit only because the sender repeats itself. Such a copy is stopped before it makes the node short of room, unless the node is short already.
 
 A node that stays under an eighth full with the whole copy writes it as it comes, as before.
 
@@ -29,3 +29,22 @@ These were weighed, and not built.
 ## What it costs
 
 The network carries as much as before. A copy that does not fit is no longer refused at its first chunk, but when the room runs out, so the pause before the next try is now ten times as long as the try.
+
+This is one thread's time for each of 3 million records in open files, on a disk in memory. The machine was crowded, and each figure is the range of three runs.
+
+| The taker | Nanoseconds a record |
+|---|---|
+| Has ample room, and writes the copy as it comes | 90 to 157 |
+| Has little room and no records | 118 to 173 |
+| Has little room and nine tenths of the records | 214 to 255 |
+
+Without loading a block's lines of a filter first, the last two took 177 to 253 and 297 to 330.
+
+## What it uncovered
+
+`half-full-node-stays-behind` failed at first. Deleting its records had hidden that the node [filed its log again](bugs/restart-files-records-again.md) as it started.
+
+## Checks
+
+On real processes, a node of 0.8.0 with 32 ranges was left stalled as in `node-with-many-ranges-never-catches-up`, and then upgraded alone. It caught up from its peers of 0.8.0, and ended 91% full.
+Records that a node already has twice stay until their files are merged.

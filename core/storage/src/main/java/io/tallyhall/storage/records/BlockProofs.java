@@ -51,10 +51,17 @@ final class BlockProofs {
   private static boolean hasOnlyItsKeys(RecordFile file, Bounds bounds, Blocks.Reader rows) {
     try {
       boolean fits = rows.nextInBlock() && rows.compareTo(bounds.first()) == 0;
-      do {
+      long[] hashes = new long[Long.SIZE];
+      int count = 0;
+      for (boolean more = fits; more; ) {
         fits &= rows.endedAtMs <= file.summary.newestMs();
-        fits &= file.filter.mayHold(Row.hash(rows.workspace, rows.keyHigh, rows.keyLow));
-      } while (rows.nextInBlock());
+        hashes[count++] = Row.hash(rows.workspace, rows.keyHigh, rows.keyLow);
+        more = rows.nextInBlock();
+        if (count == hashes.length || !more) {
+          fits &= file.filter.mayHoldAll(hashes, count);
+          count = 0;
+        }
+      }
       return fits && rows.isWithin(bounds);
     } catch (MalformedException _) {
       // A longer window's times have another length.

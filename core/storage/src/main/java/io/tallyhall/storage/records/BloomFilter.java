@@ -95,6 +95,12 @@ final class BloomFilter extends KeyFilter implements KeyFilter.Builder {
   }
 
   @Override
+  boolean mayHoldAll(long[] hashes, int count) {
+    Prefetch.keep(touch(hashes, count));
+    return super.mayHoldAll(hashes, count);
+  }
+
+  @Override
   boolean isFolded() {
     return folds > 0;
   }

@@ -18,7 +18,7 @@ final class CopyBudget {
   /** {@code lacking} is what the copy takes beyond what the store has of its span. */
   CopyBudget(StoreRoom room, Footprint lacking) throws RecordImport.NoRoomException {
     this.room = room;
-    isDoubtful = !room.fits(lacking);
+    isDoubtful = !room.fits(lacking) && room.shortage() == null;
     count(Footprint.NONE);
   }
 

@@ -56,6 +56,15 @@ abstract sealed class KeyFilter permits BloomFilter, RibbonFilter {
 
   abstract boolean mayHold(long hash);
 
+  /** In a loop of its own, so that the cache misses overlap. */
+  boolean mayHoldAll(long[] hashes, int count) {
+    boolean all = true;
+    for (int i = 0; i < count; i++) {
+      all &= mayHold(hashes[i]);
+    }
+    return all;
+  }
+
   abstract boolean isFolded();
 
   /** Takes whole words of the unfolded filter, from that offset in it. */

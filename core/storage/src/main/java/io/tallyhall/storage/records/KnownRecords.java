@@ -4,6 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.api.bytes.Prefetch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -125,6 +126,9 @@ final class KnownRecords {
   private void compare(Own own, ByteSlice block, int count, BitSet found) {
     // The filter first and by itself, so that its cache misses overlap.
     BitSet likely = new BitSet(count);
+    if (own.file.filter instanceof BloomFilter open) {
+      Prefetch.keep(open.touch(hashes, count));
+    }
     for (int i = found.nextClearBit(0); i < count; i = found.nextClearBit(i + 1)) {
       if (own.file.filter.mayHold(hashes[i])) {
         likely.set(i);

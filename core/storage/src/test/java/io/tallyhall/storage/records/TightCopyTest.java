@@ -97,6 +97,22 @@ class TightCopyTest {
   }
 
   @Test
+  void aStoreThatIsShortAlreadyTakesTheLittleThatItLacksOfADoubleCopy() throws IOException {
+    put(target, keys.subList(0, KEYS - 10));
+    source.importAll(Bounds.ALL, target.export(Bounds.ALL));
+    target
+        .machine
+        .disk()
+        .setCapacity(target.machine.disk().usedBytes() + SETTINGS.reserveBytes() / 2);
+    target.machine.advanceMillis(1_000);
+    assertThat(target.store.hasRoom()).isFalse();
+
+    target.importAll(Bounds.ALL, chunks(RecordSpan.of(Bounds.ALL), List.of()));
+
+    target.assertHolds(records);
+  }
+
+  @Test
   void aLostFileIsMendedInItsOwnRoom() throws IOException {
     put(target, keys);
     leaveRoomForOneCopy("index memory");
