@@ -48,3 +48,7 @@ Without loading a block's lines of a filter first, the last two took 177 to 253 
 
 On real processes, a node of 0.8.0 with 32 ranges was left stalled as in `node-with-many-ranges-never-catches-up`, and then upgraded alone. It caught up from its peers of 0.8.0, and ended 91% full.
 Records that a node already has twice stay until their files are merged.
+
+The simulation now gives nodes unequal room (`TightNodes`), misdirects writes, and compares each change of a node's files with the ranges in which it votes (`RecordWatch`).
+With the fixes taken out, about 80 seeds with `--faults FULL_INDEX,BIT_ROT,KILL,MOVE --backups 0` gave nine failures: two deletions, three keys with two answers, three stalls and a crash. With them, the first 120 gave none.
+It demands progress only once the nodes have their room back, since at its sizes a file's overhead decides what fits. `FullNodeTest` demands it without.
