@@ -6,6 +6,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.earlier.Version1;
 import io.tallyhall.ledger.rules.AlertRules;
+import io.tallyhall.ledger.state.LedgerState;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -22,10 +23,20 @@ public final class LedgerMerge {
     Position home = cut.firstOfWorkspace();
     return !left.state().restoreState().isLoading()
         && !right.state().restoreState().isLoading()
+        && !awaitsARecount(left.state(), right.state())
+        && !awaitsARecount(right.state(), left.state())
         && (right.state().isUpgraded() || right.state().accounts().isEmpty())
         && (cut.equals(home)
             || (left.state().bounds().contains(home)
                 && left.state().accounts().ranksLike(right.state().accounts(), home)));
+  }
+
+  /** A mark of an earlier format fences its range as that enters format 9, but not in a merge. */
+  private static boolean awaitsARecount(LedgerState one, LedgerState other) {
+    return one.accounts().anyFenced()
+        || (one.usesFormat9()
+            ? one.lossMark().awaitsStamp()
+            : one.lossMark().isSet() && other.usesFormat9());
   }
 
   /** Only if it {@link #isPossible}, and the right range has no claim pending. */

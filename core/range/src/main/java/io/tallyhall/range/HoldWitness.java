@@ -12,12 +12,12 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Tells whether one replica's log has nothing that ends or extends a hold. Only a command on the
- * hold's own key can, and that is in the log before anybody hears of its effect.
+ * Tells whether one replica's log has nothing that ends or extends a hold. Only a recount or a
+ * command on the hold's own key can, and that is in the log before anybody hears of its effect.
  */
 final class HoldWitness {
   /** The keys that one entry asks budget for, and those that it has another command on. */
-  private record Keys(Set<Position> admitted, Set<Position> changed) {}
+  private record Keys(Set<Position> admitted, Set<Position> changed, boolean hasARecount) {}
 
   private final LedgerState ledger;
 
@@ -30,7 +30,9 @@ final class HoldWitness {
 
   /** For a hold that is known to have been granted. This replica may have yet to apply that. */
   boolean confirms(Position key, long expiresAtMs, List<byte[]> unapplied) {
-    if (!ledger.bounds().contains(key) || ledger.timeMs() >= expiresAtMs) {
+    if (!ledger.bounds().contains(key)
+        || ledger.timeMs() >= expiresAtMs
+        || ledger.accounts().isFenced(key)) {
       return false;
     }
     if (keysByEntry.size() > unapplied.size()) {
@@ -41,7 +43,9 @@ final class HoldWitness {
     try {
       for (byte[] entry : unapplied) {
         Keys keys = keysByEntry.computeIfAbsent(entry, HoldWitness::keysIn);
-        if (keys.changed().contains(key) || StepBatch.stampOf(entry) >= expiresAtMs) {
+        if (keys.changed().contains(key)
+            || keys.hasARecount()
+            || StepBatch.stampOf(entry) >= expiresAtMs) {
           return false;
         }
         isBeingGranted |= keys.admitted().contains(key);
@@ -65,8 +69,13 @@ final class HoldWitness {
   }
 
   private static Keys keysIn(byte[] entry) {
-    Keys keys = new Keys(new HashSet<>(), new HashSet<>());
-    for (Command logged : StepBatch.commandsOf(entry)) {
+    List<Command> commands = StepBatch.commandsOf(entry);
+    Keys keys =
+        new Keys(
+            new HashSet<>(),
+            new HashSet<>(),
+            commands.stream().anyMatch(Command.OfRecounts.class::isInstance));
+    for (Command logged : commands) {
       Command command = logged instanceof Command.MayClaim claim ? claim.command() : logged;
       if (command instanceof Command.Admit admit) {
         if (admit.ttlMs() > 0) {

@@ -31,6 +31,11 @@ final class AnswerLaws {
     }
   }
 
+  /** After a loss. */
+  void forgetDecisions() {
+    decisions.clear();
+  }
+
   void check(Request request, Answer answer, long nowMs) {
     ByteWriter wire = new ByteWriter();
     AnswerCodec.write(answer, wire);

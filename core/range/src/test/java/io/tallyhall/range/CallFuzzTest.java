@@ -24,6 +24,10 @@ class CallFuzzTest {
     return LongStream.range(first, first + Long.getLong("fuzzSeeds", 100));
   }
 
+  static LongStream halfOfTheSeeds() {
+    return seeds().filter(seed -> seed % 2 == 0);
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void noWorkspaceHarmsItsRange(long seed) {
@@ -38,6 +42,12 @@ class CallFuzzTest {
   @MethodSource("seedsOfCrowds")
   void aCrowdTakesOnlyWhatIsCounted(long seed) {
     Steps.counting(() -> run(seed, FuzzedRun::runWithACrowd));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("halfOfTheSeeds")
+  void norDoesOneWhoseRangesAreVouchedFor(long seed) {
+    Steps.counting(() -> run(seed, FuzzedRun::runWithVouches));
   }
 
   private static void run(long seed, Consumer<FuzzedRun> kind) {

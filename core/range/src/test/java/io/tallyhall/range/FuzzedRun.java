@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -37,8 +38,11 @@ final class FuzzedRun {
   private final Dice dice;
   private final FuzzedCalls calls;
   private final AnswerLaws laws = new AnswerLaws();
+
+  private final List<OldDisks> oldDisks = new ArrayList<>();
   private Rig rig = newRig();
   private int largeEventsLeft;
+  private boolean hasVouches;
 
   FuzzedRun(long seed) {
     dice = new Dice(seed);
@@ -51,6 +55,11 @@ final class FuzzedRun {
     fresh.zones = ZoneId::of;
     fresh.follows = CostLaws::apply;
     return fresh;
+  }
+
+  void runWithVouches() {
+    hasVouches = true;
+    run();
   }
 
   void run() {
@@ -83,7 +92,8 @@ final class FuzzedRun {
                 rarely(this::habit)),
             List.of(this::callsAtOnce));
     // Entries of format 7 keep its faults with extreme amounts.
-    rig.clusterFormat = !calls.hasExtremes() && dice.chance(30) ? 7 : rig.clusterFormat;
+    rig.clusterFormat =
+        !calls.hasExtremes() && dice.chance(30) ? (hasVouches ? 8 : 7) : rig.clusterFormat;
     if (rig.clusterFormat >= 8) {
       calls.enterFormat8();
     }
@@ -93,7 +103,10 @@ final class FuzzedRun {
       split();
     }
     for (int left = steps.getAsInt(); left > 0; left--) {
-      if (dice.chance(75)) {
+      if (hasVouches && dice.chance(10)) {
+        dice.<Runnable>pick(this::copyDisks, this::vouch, this::vouchForAnOldDisk, this::split)
+            .run();
+      } else if (dice.chance(75)) {
         decide(calls.next());
       } else {
         dice.pick(events).run();
@@ -247,6 +260,59 @@ final class FuzzedRun {
     rig.delivers = _ -> true;
   }
 
+  private void copyDisks() {
+    tell("the disks are copied beside calls");
+    List<Request> requests = someCalls();
+    requests.forEach(this::send);
+    IntStream.range(0, dice.below(6)).forEach(_ -> rig.step());
+    oldDisks.add(new OldDisks(rig));
+    decide(requests);
+  }
+
+  /** Nothing that can be read changes, unless it does so by itself in that time. */
+  private void vouch() {
+    upgrade();
+    pass(1_000);
+    Answer before = decide(ALL_USAGE);
+    long dueAtMs = soonestDueMs();
+    int index = dice.below(rig.ranges.size());
+    tell("a vouch for range %d loses nothing".formatted(index));
+    OldDisks.vouchFor(rig.ranges.get(index));
+    pass(300);
+    Answer after = decide(ALL_USAGE);
+    if (before instanceof Answer.Usage was
+        && after instanceof Answer.Usage is
+        && rig.millis() < dueAtMs) {
+      Predicate<LimitUsage> lasts =
+          row ->
+              row.window() == null
+                  && row.periodStartMs() < rig.millis() - 2_000
+                  && row.periodEndMs() > rig.millis();
+      assertThat(is.limits()).containsAll(was.limits().stream().filter(lasts).toList());
+    }
+  }
+
+  private long soonestDueMs() {
+    return rig.ranges.stream()
+        .map(range -> ((RangeMachine) range.machine).ledger().state())
+        .mapToLong(it -> Math.min(it.accounts().soonestDueMs(), it.holds().soonestExpiryMs()))
+        .min()
+        .orElseThrow();
+  }
+
+  private void vouchForAnOldDisk() {
+    if (!oldDisks.isEmpty()) {
+      upgrade();
+      OldDisks disks = dice.recent(oldDisks);
+      oldDisks.subList(oldDisks.indexOf(disks) + 1, oldDisks.size()).clear();
+      tell(
+          "a vouch takes %s back to copy %d"
+              .formatted(disks.putBack(dice.pick(rig.ranges)), oldDisks.size()));
+      laws.forgetDecisions();
+      calls.probes().forEach(this::decide);
+    }
+  }
+
   private void upgrade() {
     tell("the cluster is in format 9");
     rig.clusterFormat = 9;
@@ -267,6 +333,7 @@ final class FuzzedRun {
     Rig fresh = newRig();
     RiggedRestore.restore(rig, fresh);
     rig = fresh;
+    oldDisks.clear();
     workByPeriod()
         .forEach(
             (period, work) ->

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One of a workspace's two ranges goes on from an old disk, as after a wrong vouch. It has
@@ -61,14 +60,12 @@ class RewoundHolderTest {
   }
 
   @Test
-  @ExpectedToFail(value = "home has paid for the lost one", withExceptions = AssertionError.class)
   void aResentRecordSpendsCreditOnce() {
     record(rig, loseRecords(slice, 1).getFirst());
     assertThat(rig.usage().overage()).isZero();
   }
 
   @Test
-  @ExpectedToFail(value = "home has its budget again", withExceptions = AssertionError.class)
   void homeAllowsNothingBeyondTheLimit() {
     loseRecords(home, 3);
     assertThat(rig.charge(rig.keyIn(0), 20).status()).isEqualTo(Status.DENIED);
@@ -98,6 +95,7 @@ class RewoundHolderTest {
     if (rewound.equals(slice)) {
       keys.forEach(rig::forget);
     }
+    rig.pass(100);
     return keys;
   }
 

@@ -34,6 +34,11 @@ public record AbsorbedHolders(long count, List<Reach> reaches) {
         count + 1, Stream.concat(longer, Stream.of(new Reach(keyHigh, birth))).toList());
   }
 
+  /** For a home that has lost merges which its holders know of. */
+  AbsorbedHolders ofAtLeast(long merges) {
+    return merges <= count ? this : new AbsorbedHolders(merges, reaches);
+  }
+
   AbsorbedHolders ofChild() {
     return count == 0 ? NONE : new AbsorbedHolders(count, List.of());
   }

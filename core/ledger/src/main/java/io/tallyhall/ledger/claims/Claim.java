@@ -205,6 +205,23 @@ public record Claim(
     return List.of(periods);
   }
 
+  /** Never 0. Two claims that have the same one are judged and counted alike. */
+  long digest() {
+    long digest = mix(mix(kind.ordinal(), timeMs), expiresAtMs);
+    for (int i = 0; i < lines.size(); i++) {
+      Line line = lines.get(i);
+      digest = mix(mix(mix(digest, line.limit), line.held), line.asked);
+    }
+    for (int i = 0; refund != null && i < refund.cost.size(); i++) {
+      digest = mix(mix(digest, refund.billedAtMs), refund.cost.amount(i));
+    }
+    return digest | 1;
+  }
+
+  private static long mix(long digest, long figure) {
+    return Long.rotateLeft((digest + figure) * 0x9E3779B97F4A7C15L, 29);
+  }
+
   public int lengthInLines() {
     return lines.size() + (refund == null ? 0 : refund.bills.size());
   }

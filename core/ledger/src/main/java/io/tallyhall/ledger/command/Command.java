@@ -197,6 +197,9 @@ public sealed interface Command {
   /** Keeps the rows of subjects and the bindings of their keys. */
   sealed interface OfSubjects extends Command permits SubjectCommand {}
 
+  /** Counts a split workspace again after a possible loss. */
+  sealed interface OfRecounts extends Command permits RecountCommand {}
+
   /** Brings the range to format 3, under which overage is a debt. A repeat changes nothing. */
   record Upgrade() implements Command {}
 

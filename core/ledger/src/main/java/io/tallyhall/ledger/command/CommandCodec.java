@@ -20,6 +20,7 @@ public final class CommandCodec {
       case Command.OfEscrow ofEscrow -> EscrowCommandCodec.write(ofEscrow, out);
       case SubjectCommand ofSubjects -> SubjectCommandCodec.write(ofSubjects, out);
       case Command.OfPlans ofPlans -> ofPlans.write(out);
+      case RecountCommand ofRecounts -> ofRecounts.write(out);
       case Command.Restore restore ->
           restore.write(start(Tag.RESTORE, restore.bounds().first(), out));
       case Command.Upgrade _ -> start(Tag.UPGRADE, Position.MIN, out);
@@ -70,6 +71,8 @@ public final class CommandCodec {
       case FOLD_WALLETS -> new WalletCommand.Fold(at, in.string(), in.varint());
       case LOOK_FOR_ALERTS -> AlertCommand.Look.read(at, in);
       case FORGET_ALERTS -> AlertCommand.Forget.read(at, in);
+      case MISS_RECOUNT, BEGIN_RECOUNT, END_CLAIMS, END_HOLDS, REBUILD, RESUME ->
+          RecountCommand.read(tag, at, in);
       case RESTORE -> Command.Restore.read(in);
       case UPGRADE -> new Command.Upgrade();
       default -> throw new MalformedException("a claim lies within a claim");

@@ -11,7 +11,7 @@ public sealed interface Outcome
     DONE,
     /** A charge, reserve, commit or release did all that it asked, at the ledger's time. */
     AS_ASKED,
-    /** A split took the position away after the command was proposed. */
+    /** After the command was proposed, a split took the position away or a recount began. */
     MOVED,
     /** The hold ended after the command was proposed. */
     HOLD_GONE,

@@ -265,6 +265,14 @@ public record Limit(
         isOfFormat7);
   }
 
+  /** As its home has it after losing it: deleted, older than its namesakes, and linked to none. */
+  public Limit lostAt(long nowMs) {
+    Limit deleted = changed(size, false, 0);
+    return (live ? deleted.switchedAt(Math.max(nowMs, lastSwitchMs())) : deleted)
+        .with(List.of())
+        .withJoins(List.of());
+  }
+
   /** When it was first put, or last deleted or put again. */
   public long lastSwitchMs() {
     return switchesMs().reduce(createdAtMs, Math::max);

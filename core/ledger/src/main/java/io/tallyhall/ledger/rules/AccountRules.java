@@ -23,6 +23,7 @@ import io.tallyhall.ledger.command.RefuseWaitingChange;
 import io.tallyhall.ledger.command.WalletCommand;
 import io.tallyhall.ledger.command.WorkspaceCommand;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
 import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.Debts;
@@ -166,14 +167,7 @@ final class AccountRules {
         accounts.changePeriods(
             holder, open.limit(), () -> holder.open(open.limit(), open.period(), ledger.timeMs()));
       }
-      case Command.Adopt adopt -> {
-        Account holder = accounts.edit(account);
-        rules().noteLag(holder, adopt.limitSet(), ledger.timeMs());
-        if (ledger.usesFormat8()) {
-          UncountedRaises.beforeAdopting(holder, adopt.limitSet());
-        }
-        holder.adopt(adopt.limitSet());
-      }
+      case Command.Adopt adopt -> adopt(ledger, accounts.edit(account), adopt.limitSet());
       case Command.Settle settle -> accounts.edit(account).settle(settle.limitSetVersion());
       case Command.Give(_, _, HolderName peer, Units units) -> {
         // A holder whose clock is behind would spend it on keys from before the expiry.
@@ -234,6 +228,14 @@ final class AccountRules {
     }
     accounts.edit(account).define(settings.withScheduledRefused(refusal.reason()));
     return Outcome.Plain.DONE;
+  }
+
+  static void adopt(LedgerState ledger, Account holder, LimitSet ofHome) {
+    Rulebook.of(ledger).noteLag(holder, ofHome, ledger.timeMs());
+    if (ledger.usesFormat8()) {
+      UncountedRaises.beforeAdopting(holder, ofHome);
+    }
+    holder.adopt(ofHome);
   }
 
   /** An account can outlast its purge. Done here, this covers the purges of earlier formats. */

@@ -115,7 +115,7 @@ record ClaimCommands(
       // The copy of its verdict cannot wait, so its alerts are paid for now.
       new AlertWork(ledger, account)
           .charge(budgetsOf(account, pending).alertBytesAhead(pending.claim()));
-      if (ledger.usesFormat8() && !claims.skipLostNumbers(account, ledger.lossMark())) {
+      if (ledger.format() == 8 && !claims.skipLostNumbers(account, ledger.lossMark())) {
         return Outcome.Wait.CLAIMS_MAY_BE_LOST;
       }
       claims.add(account, pending);
@@ -147,7 +147,8 @@ record ClaimCommands(
     DenialGrounds grounds = judge.grounds();
     for (Claim claim : judge.claims()) {
       if (number++ == verdicts.next()) {
-        verdicts.add(judge(home, claim, grounds));
+        Verdict verdict = judge(home, claim, grounds);
+        verdicts.add(ledger.usesFormat9() ? verdict.on(claim) : verdict);
       }
       if (grounds.turn() != null) {
         grounds = grounds.in(grounds.turn().after(judge.holder(), number - 1));

@@ -7,6 +7,7 @@ import io.tallyhall.ledger.command.CommandCodec;
 import io.tallyhall.ledger.command.CommandRow;
 import io.tallyhall.ledger.command.Details;
 import io.tallyhall.ledger.command.Outcome;
+import io.tallyhall.ledger.command.RecountCommand;
 import io.tallyhall.ledger.command.SubjectCommand;
 import io.tallyhall.ledger.state.Debts;
 import io.tallyhall.ledger.state.LedgerState;
@@ -17,12 +18,14 @@ public final class CommandRules {
   private final Effects effects;
   private final KeyRules keyRules;
   private final AccountRules accountRules;
+  private final RecountRules recountRules;
 
   public CommandRules(LedgerState ledger) {
     this.ledger = ledger;
     effects = new Effects(ledger);
     keyRules = new KeyRules(ledger, effects);
     accountRules = new AccountRules(ledger, effects);
+    recountRules = new RecountRules(ledger, effects);
   }
 
   public LedgerState state() {
@@ -47,6 +50,7 @@ public final class CommandRules {
       return applyOnNoKey(row.other);
     } else if (ledger.restoreState().isLoading()
         || !ledger.bounds().contains(row.position)
+        || ledger.accounts().isFenced(row.position)
         || lostItsBinding(row)) {
       return Outcome.Plain.MOVED;
     }
@@ -67,7 +71,9 @@ public final class CommandRules {
   private Outcome applyOnNoKey(Command command) {
     return switch (command) {
       case Command.OnAccount _ when ledger.restoreState().isLoading() -> Outcome.Plain.MOVED;
+      case Command.OnAccount onAccount when recountRules.keepsOut(onAccount) -> Outcome.Plain.MOVED;
       case Command.OnAccount onAccount -> accountRules.apply(onAccount);
+      case RecountCommand ofRecounts -> recountRules.apply(ofRecounts);
       case SubjectCommand ofSubjects -> new SubjectChanges(ledger).apply(ofSubjects);
       case Command.Restore restore -> restore(restore);
       case Command.Upgrade _ -> {

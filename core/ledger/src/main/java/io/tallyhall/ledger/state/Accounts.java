@@ -18,7 +18,9 @@ import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.table.PagedMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,10 @@ public final class Accounts implements LedgerPart<Accounts> {
   private final DueAccounts due = new DueAccounts();
   private final DueAccounts alertsDue = new DueAccounts();
   private final ChargeRows chargeRows = new ChargeRows();
+
+  /** The slots of those that await a recount. */
+  private final NavigableSet<Position> fenced = new TreeSet<>();
+
   private Object token = new Object();
   private boolean convertsCredit;
   private Footprint footprint = Footprint.NONE;
@@ -92,6 +98,32 @@ public final class Accounts implements LedgerPart<Accounts> {
   /** Visits accounts from that workspace on, for as long as the visitor returns true. */
   public void scan(Position from, Predicate<Account> visitor) {
     bySlot.scan(from.firstOfWorkspace(), visitor);
+  }
+
+  public boolean anyFenced() {
+    return !fenced.isEmpty();
+  }
+
+  /** Whether an account with that position's hash awaits a recount. */
+  public boolean isFenced(Position position) {
+    return anyFenced() && sharingHash(position).stream().anyMatch(Account::isFenced);
+  }
+
+  public List<Account> fenced() {
+    return fenced.stream().map(slot -> get(slot, (int) slot.keyLow())).toList();
+  }
+
+  /** After a possible loss. Only the workspaces at a range's two ends can be split. */
+  void fenceShared(Bounds bounds, long nowMs) {
+    for (Position end : List.of(bounds.first(), bounds.last())) {
+      for (Account found : sharingHash(end)) {
+        if (found.isShared()) {
+          Account account = edit(found);
+          account.setFence(account.fence().afterALoss(nowMs));
+          noteInstants(account);
+        }
+      }
+    }
   }
 
   /** The earliest {@link Account#dueAtMs}. */
@@ -228,6 +260,11 @@ public final class Accounts implements LedgerPart<Accounts> {
   }
 
   public void noteInstants(Account account) {
+    if (account.isFenced()) {
+      fenced.add(account.slot());
+    } else {
+      fenced.remove(account.slot());
+    }
     alertsDue.set(account.slot(), AlertTimes.dueAtMs(account));
     noteDue(account);
   }
@@ -245,8 +282,9 @@ public final class Accounts implements LedgerPart<Accounts> {
 
   /** Until a split home announces its waiting change, no holder stops for it. */
   private static boolean isOfFormat6(Account account) {
-    return account.awaitsAWallet()
-        || (account.isShared() && account.isHome() && !account.order().isAnnounced());
+    return !account.isFenced()
+        && (account.awaitsAWallet()
+            || (account.isShared() && account.isHome() && !account.order().isAnnounced()));
   }
 
   /** From cluster format 7, older credit is due to go into wallets. */
@@ -409,6 +447,8 @@ public final class Accounts implements LedgerPart<Accounts> {
           due.moveTo(upper.due, account.slot());
           alertsDue.moveTo(upper.alertsDue, account.slot());
         });
+    upper.fenced.addAll(fenced.tailSet(first));
+    fenced.tailSet(first).clear();
     footprint = footprint.minus(upper.footprint);
     return upper;
   }

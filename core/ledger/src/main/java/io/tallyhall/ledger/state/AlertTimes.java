@@ -12,7 +12,7 @@ public final class AlertTimes {
 
   /** When home's leader has something to do. In a split workspace it must keep counting. */
   static long dueAtMs(Account account) {
-    if (!account.isHome() || !account.hasAlerts()) {
+    if (!account.isHome() || !account.hasAlerts() || account.isFenced()) {
       return Answer.NEVER;
     }
     return account.isShared() || !account.alerts().unsent().isEmpty() ? 0 : nextLookMs(account);

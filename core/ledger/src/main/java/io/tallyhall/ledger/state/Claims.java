@@ -96,8 +96,9 @@ public final class Claims implements LedgerPart<Claims> {
   }
 
   /**
-   * Before a claim is added. Home may have judged claims that this range has lost, and would answer
-   * another one of the same number with that verdict. False while earlier claims are pending.
+   * Before a claim is added in cluster format 8. Home may have judged claims that this range has
+   * lost, and would answer another one of the same number with that verdict. False while earlier
+   * claims are pending.
    */
   public boolean skipLostNumbers(Account account, LossMark loss) {
     NumberedQueue<PendingClaim> queue = pending(account);
@@ -154,7 +155,7 @@ public final class Claims implements LedgerPart<Claims> {
     return upper;
   }
 
-  /** For a holder that is about to be absorbed. It has no claim pending. */
+  /** For a holder that is about to be absorbed or counted again. It has no claim pending. */
   public void forgetNumbering(Account holder) {
     pending.remove(holder.slot());
   }
@@ -167,6 +168,11 @@ public final class Claims implements LedgerPart<Claims> {
           byHolder.remove(holder.holder());
           return byHolder.isEmpty() ? null : byHolder;
         });
+  }
+
+  /** At home, once no holder has a claim pending, and each numbers its next from 0. */
+  public void forgetAllVerdicts(Account home) {
+    verdicts.remove(home.slot());
   }
 
   /** Not counted, since each holder's are bounded. */

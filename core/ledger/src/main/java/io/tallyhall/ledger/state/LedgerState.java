@@ -221,6 +221,7 @@ public final class LedgerState {
 
   /** An entry's commands follow the rules of its version, which is its cluster format. */
   public void beginEntry(int version, long stampMs) {
+    boolean fences = usesFormat9 ? lossMark.awaitsStamp() : version >= 9 && lossMark.isSet();
     entryVersion = version;
     renewAllowances(version >= 8);
     advanceTo(stampMs);
@@ -239,6 +240,9 @@ public final class LedgerState {
     }
     if (version >= 9) {
       enterFormat9();
+    }
+    if (fences) {
+      accounts.fenceShared(bounds, timeMs);
     }
   }
 

@@ -5,6 +5,7 @@ import io.tallyhall.ledger.limits.CounterKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,12 @@ import org.jspecify.annotations.Nullable;
  * not yet have been told of others. Where the two agree, nothing changes.
  */
 public final class Restatement {
-  /** An open hold, whose key has that span number. */
-  public record Held(long keysSpan, long amount) {}
+  /** Open holds of one span, whose latest key has that span number. */
+  public record Held(long keysSpan, long amount, long holds) {
+    public Held(long keysSpan, long amount) {
+      this(keysSpan, amount, 1);
+    }
+  }
 
   /** What the wallet knows to be still held in a closed span, since home ends all such holds. */
   public record Closed(long number, long held, long holds) {}
@@ -32,6 +37,23 @@ public final class Restatement {
         .filter(source -> !source.key.isEmpty() && source.kind != Source.Kind.ROLLOVER)
         .map(Grant::of)
         .toList();
+  }
+
+  /** The numbers on either side of which keys' holds count differently. */
+  public Stream<Long> edgesOfHoldingSpans() {
+    Stream.Builder<Long> edges = Stream.builder();
+    for (PeriodSpending spending : state.periods) {
+      edges.add(spending.awaitedBelow);
+      boolean lastHolds = false;
+      for (Span span : spending.spans) {
+        boolean holds = span.holds() > 0 || state.isOpen(span);
+        if (holds || lastHolds) {
+          edges.add(span.number);
+        }
+        lastHolds = holds;
+      }
+    }
+    return edges.build();
   }
 
   /** Null for a key of the open span. */
@@ -69,7 +91,7 @@ public final class Restatement {
       span.add(new Usage(0, -span.held(), -span.holds()));
     }
     for (Held hold : holds) {
-      spending.spansOf(hold.keysSpan).getFirst().add(Usage.ofHold(hold.amount));
+      spending.spansOf(hold.keysSpan).getFirst().add(new Usage(0, hold.amount, hold.holds));
     }
     // Refunds raise a limit only as far as the greatest amount.
     spending.refunded = Math.min(Math.min(work, refunded), Rules.MAX_AMOUNT - spending.totals.paid);
@@ -110,7 +132,8 @@ public final class Restatement {
                 .filter(it -> it.getKey().firstSpan < waiting.awaitedBelow)
                 .flatMap(it -> it.getValue().stream())
                 .filter(hold -> hold.keysSpan < waiting.awaitedBelow)
-                .count();
+                .mapToLong(Held::holds)
+                .sum();
       }
     }
     new Settlement(state).run();

@@ -152,7 +152,9 @@ public final class HoldSweeper {
   }
 
   private void endIfIdle(Position position) {
-    if (isCommitting.test(position) || escrow.isUndecided(position)) {
+    if (isCommitting.test(position)
+        || escrow.isUndecided(position)
+        || ledger.accounts().isFenced(position)) {
       skippedAny = true;
     } else {
       logDueChanges.accept(position);
@@ -332,6 +334,11 @@ public final class HoldSweeper {
 
     @Override
     public void giveUpInDoubt() {
+      end();
+    }
+
+    @Override
+    public void abandoned(boolean proposed) {
       end();
     }
   }

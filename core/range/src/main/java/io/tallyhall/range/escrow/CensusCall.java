@@ -69,7 +69,8 @@ record CensusCall(String workspace, HolderName holder, long id, List<Integer> li
           .messenger()
           .send(
               call.holder.address(),
-              new CensusCall(call.workspace, call.holder, call.id, List.of(), true).encode());
+              new CensusCall(call.workspace, call.holder, call.id, List.of(), true)
+                  .encodeFrom(account));
       ended.run();
       return true;
     }

@@ -78,7 +78,8 @@ final class CensusCalls {
       node.messenger()
           .send(
               holder.home,
-              new CensusCall(account.name(), account.holder(), id, call.limits, false).encode());
+              new CensusCall(account.name(), account.holder(), id, call.limits, false)
+                  .encodeFrom(account));
     }
   }
 }

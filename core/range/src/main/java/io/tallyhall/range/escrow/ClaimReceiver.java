@@ -190,6 +190,6 @@ final class ClaimReceiver {
 
   private void send(Account account, HolderName holder, long first, List<Verdict> verdicts) {
     var message = new VerdictBatch(account.name(), first, verdicts, exactness.usageProof(account));
-    node.messenger().send(holder.address(), message.encode());
+    node.messenger().send(holder.address(), message.encodeFrom(account));
   }
 }

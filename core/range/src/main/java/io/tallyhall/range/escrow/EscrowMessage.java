@@ -6,6 +6,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.HolderName;
@@ -19,7 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What home and a holder tell each other. */
 sealed interface EscrowMessage
-    permits EscrowMessage.Notice, EscrowMessage.Report, ClaimBatch, VerdictBatch, CensusCall {
+    permits EscrowMessage.Notice,
+        EscrowMessage.Report,
+        ClaimBatch,
+        VerdictBatch,
+        CensusCall,
+        RecountQuestion,
+        RecountAnswer {
   int FORMAT = 2;
 
   /** The census number of a message that is neither a question nor its answer. */
@@ -32,24 +39,59 @@ sealed interface EscrowMessage
     CLAIMS,
     VERDICTS,
     CENSUS_CALL,
-    RUN_OF_CLAIMS
+    RUN_OF_CLAIMS,
+    /** From cluster format 9, as are the rest. An epoch and another message follow. */
+    IN_EPOCH,
+    RECOUNT_QUESTION,
+    RECOUNT_ANSWER
   }
 
   String workspace();
 
   byte[] encode();
 
+  /** With the epoch of that account's last recount. Only a holder in the same one heeds it. */
+  default byte[] encodeFrom(Account sender) {
+    long epoch = sender.fence().epoch();
+    return epoch == 0
+        ? encode()
+        : new ByteWriter()
+            .u8(FORMAT)
+            .u8(Type.IN_EPOCH.ordinal())
+            .varint(epoch)
+            .bytes(encode())
+            .toArray();
+  }
+
+  static long epochOf(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return typeIn(in) == Type.IN_EPOCH ? in.varint() : 0;
+  }
+
   static ByteWriter start(Type type, String workspace) {
     return new ByteWriter(256).u8(FORMAT).u8(type.ordinal()).string(workspace);
   }
 
-  static EscrowMessage decode(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
+  private static Type typeIn(ByteReader in) {
     int format = in.u8();
     if (format != FORMAT) {
       throw new MalformedException("message format " + format + " is unknown to this release");
     }
-    return switch (in.oneOf(Type.values())) {
+    return in.oneOf(Type.values());
+  }
+
+  static EscrowMessage decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    Type type = typeIn(in);
+    if (type == Type.IN_EPOCH) {
+      in.varint();
+      in = new ByteReader(in.bytes());
+      type = typeIn(in);
+    }
+    return switch (type) {
+      case IN_EPOCH -> throw new MalformedException("a message has two epochs");
+      case RECOUNT_QUESTION -> RecountQuestion.readBody(in);
+      case RECOUNT_ANSWER -> RecountAnswer.readBody(in);
       case REPORT -> Report.read(in);
       case NOTICE -> Notice.read(in);
       case CLAIMS -> ClaimBatch.readBody(in);

@@ -141,7 +141,7 @@ final class KnownHolders {
             usage,
             recall,
             node.usesFormat7() ? oldestToCount(account, fundings) : List.of());
-    node.messenger().send(holder.address(), notice.encode());
+    node.messenger().send(holder.address(), notice.encodeFrom(account));
   }
 
   /** After an outage, wallets and alerts go through ended periods however old they are. */

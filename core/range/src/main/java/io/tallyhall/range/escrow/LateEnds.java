@@ -76,7 +76,10 @@ final class LateEnds {
   }
 
   void evictUnowned() {
-    List<End> gone = waiting.stream().filter(end -> !term.pipeline().owns(end.key())).toList();
+    List<End> gone =
+        waiting.stream()
+            .filter(end -> holder.epoch.isOver() || !term.pipeline().owns(end.key()))
+            .toList();
     waiting.removeAll(Set.copyOf(gone));
     gone.forEach(end -> end.claim(null));
   }

@@ -2,6 +2,7 @@ package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.replication.Replica;
 
@@ -42,6 +43,14 @@ public record LeaderTerm(
         new RangeRefusals(node),
         waits,
         node.tickets().next(node.nanos()));
+  }
+
+  /** Whether that position's workspace awaits a recount here, or will after the next entry. */
+  public boolean isFenced(Position position) {
+    return ledger.accounts().isFenced(position)
+        || (ledger.lossMark().awaitsStamp()
+            && node.usesFormat9()
+            && ledger.accounts().sharingHash(position).stream().anyMatch(Account::isShared));
   }
 
   /** Whether a new key's record would fit here, and on enough of the followers. */

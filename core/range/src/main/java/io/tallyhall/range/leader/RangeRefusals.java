@@ -11,6 +11,9 @@ public final class RangeRefusals {
   public static final String INHERITED_CLAIMS =
       "busy: a new leader is learning the outcome of earlier requests";
 
+  public static final String RECOUNT =
+      "busy: the workspace is being counted again after a vouch, which needs all its ranges";
+
   private final LeaderContext node;
   private final RetrySchedule schedule = new RetrySchedule();
 

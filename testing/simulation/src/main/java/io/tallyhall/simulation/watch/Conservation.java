@@ -25,6 +25,9 @@ final class Conservation {
 
     /** Ranges forget a period one by one, so its sums mean nothing once the first has. */
     boolean forgotten;
+
+    /** A recount takes all free budget away, and home puts it back at the end. */
+    int recounts;
   }
 
   private final Map<Account, Totals> totals = new HashMap<>();
@@ -51,7 +54,7 @@ final class Conservation {
   void check() {
     for (Account account : changed) {
       Totals sum = requireNonNull(totals.get(account));
-      if (sum.forgotten) {
+      if (sum.forgotten || sum.recounts > 0) {
         continue;
       }
       if (sum.held < 0 || sum.inTransit < 0 || sum.atRest + sum.inTransit != sum.minted) {
@@ -91,6 +94,7 @@ final class Conservation {
     sum.minted += sign * balance.minted();
     sum.atRest += sign * (balance.free() + balance.held() + balance.used() + balance.claimsPaid());
     sum.held += sign * balance.held();
+    sum.recounts += balance.isBeingRecounted() ? sign : 0;
     sum.inTransit += sign * (balance.sent() - balance.received());
     changed.add(accountOf(balance));
   }

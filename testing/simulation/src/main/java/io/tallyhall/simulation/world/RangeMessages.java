@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.world;
 
+import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.replication.RangeMessenger;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,10 @@ public final class RangeMessages {
 
   /** A message begins with its format. */
   private static final int KIND_OFFSET = 1;
+
+  private static final byte IN_EPOCH = 6;
+  private static final byte RECOUNT_QUESTION = 7;
+  private static final byte RECOUNT_ANSWER = 8;
 
   private final List<Set<Kind>> losses = new ArrayList<>();
   private final World world;
@@ -56,6 +61,22 @@ public final class RangeMessages {
     return switch (message[0]) {
       case 'P' -> Kind.PLANS;
       case 'E' -> Kind.REPORT;
+      default -> kindOfEscrows(message);
+    };
+  }
+
+  /** A recount's questions are lost with notices, and its answers with reports. */
+  private static Kind kindOfEscrows(byte[] message) {
+    return switch (message[KIND_OFFSET]) {
+      case IN_EPOCH -> {
+        var in = new ByteReader(message);
+        in.u8();
+        in.u8();
+        in.varint();
+        yield kindOfEscrows(in.bytes());
+      }
+      case RECOUNT_QUESTION -> Kind.NOTICE;
+      case RECOUNT_ANSWER -> Kind.REPORT;
       default -> Kind.values()[message[KIND_OFFSET]];
     };
   }
