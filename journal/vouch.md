@@ -82,13 +82,26 @@ If home still had the lost claim's verdict, a new claim got it: a charge of 5,00
 |---|---|
 | Give the holder a new name | Its pending claims would be judged again, though after a harmless vouch callers may have their verdicts. |
 | Refuse all of a split workspace's calls after a mark | Most vouches lose nothing, and no range can tell which. |
-| **Skip numbers once the pending claims are copied** | Chosen. The mark's time gives the next number, so it needs no state, and a second vouch for the same disk skips further. Without a mark, no byte changes. |
-| Work out the pool and the wallet anew from the holders' counters | That is the whole fix, and a restore does it. Doing it in a running cluster has not been built. |
+| Skip numbers once the pending claims are copied | Chosen for 0.8.0, and still the rule of format 8. It left the budgets wrong, and claims that were pending in the old image waited for good. |
+| **Work out the pool and the wallet anew from the holders' counters** | Chosen for 0.9.0: [the recount](recount.md). |
 
-The rest is a known issue. Home has paid for a slice's lost work, and a home that goes back has its pool again: it allowed 60 more units on a limit of 1,100 that had 2,100 of work.
-By reading, claims that are pending in the old image still wait for good if home has dropped their verdicts. One that was never committed there can still get another's.
+## A loss of a split, a merge or a change of members
+
+A parent that goes back to before its split has the keys of a child that survives, and no recount mends that. A range that loses a change of members has an earlier
+generation than the directory lists, so its routes count as stale, and its later members may still be a majority.
+
+| Option | Verdict |
+|---|---|
+| Make the split again in the parent, and drop its part | It needs a new kind of entry, and the parent's pending claims and lost merges each need a rule. |
+| Let the new leader compare itself with the directory | It decides keys until the directory answers, or else no vouched range goes on without the directory. |
+| Put the term's era before the generation in routes | The directory would list the range again, beside the child that it overlaps. |
+| **Refuse the vouch** | Chosen. A route proves a commit as a learner's log does, and a disk that is known to be old was always refused. |
+
+The node compares whole logs, and those of the other voters too. Comparing only its applied generation would refuse a harmless vouch for a replica that is merely behind.
 
 ## What no node can tell
 
 - An old copy beside a lost node of three, if the survivor was out of touch from before the first commit that the copy lacks ([the argument](bugs/old-disk-with-no-witness.md)).
+- A lost split, if no node that the vouched one is in touch with has a route from after it.
+- A node that is paused for longer than the vouch listens.
 - Whether the other voter of a pair was told to go on alone too. So [a third party decides](bugs/both-go-on-alone.md).

@@ -8,7 +8,7 @@
 
 **Fix.** A replica gives up only on members that it awaits, so never on one whose answer it has. The call's timeout [stretches](far-node-never-drained.md) with the round trip.
 
-**Left.** The command still does not name the lost node. A member that is awaited and pauses for a second just then is taken for lost, unless [another member hears it](seal-outlives-vouch.md).
+**Left.** The command still does not name the lost node. A member that is awaited must now miss [three calls](vouch-gives-up-on-paused-node.md), and [no other member may hear it](seal-outlives-vouch.md).
 
 **Cost.** A second node that dies after it has answered needs a second `vouch`.
 

@@ -188,6 +188,25 @@ class VouchingTest {
   }
 
   @Test
+  void norIsOneThatIsSilentForTwoSecondsJustThen() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode restarted = cluster.node("n2");
+    cluster.severed.add(List.of(restarted.address, cluster.node("n3").address));
+    restarted.kill();
+    restarted.start();
+    cluster.run(5_000);
+
+    cluster.cutOff.add(cluster.node("n3"));
+    cluster.run(100);
+    List<AdminReply> replies = cluster.ask(cluster.node("n1"), new Vouch("n2"));
+    cluster.run(1_800);
+    cluster.cutOff.clear();
+    cluster.await("the vouch is answered", 10_000, () -> !replies.isEmpty());
+
+    assertThat(replies).singleElement().asString().contains("waits for a node that is running");
+  }
+
+  @Test
   void aNodeThatHearsNoMajorityRefuses() {
     TestCluster cluster = withN3DeadAndN2Restarted();
     cluster.node("n1").kill();

@@ -14,6 +14,7 @@ import io.tallyhall.cluster.operations.VouchService.Prepared;
 import io.tallyhall.cluster.operations.VouchService.Scope;
 import io.tallyhall.cluster.operations.VouchService.Statement;
 import io.tallyhall.platform.Clock;
+import io.tallyhall.platform.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -27,21 +28,29 @@ import java.util.stream.Stream;
 public final class VouchCommand {
   private static final long TIMEOUT_MILLIS = 1_000;
 
-  /** Going on alone takes about a second. */
-  private static final long VOUCH_TIMEOUT_MILLIS = 3_000;
+  /** A member is taken for lost once it has missed this many calls, a second apart. */
+  private static final int CALLS_MISSED = 3;
 
-  /** It asks the members, the directory and a learner in turn, after the trip to the node. */
-  private static final int ALONE_ROUND_TRIPS = 4;
+  /** Going on alone takes about a second. */
+  private static final long VOUCH_TIMEOUT_MILLIS = 3_000 + LostGenerations.TIMEOUT_MILLIS;
+
+  /** The trip to the node, and its question about lost generations. */
+  private static final int ROUND_TRIPS = 2;
+
+  /** It then asks the members, the directory and a learner in turn. */
+  private static final int ALONE_ROUND_TRIPS = ROUND_TRIPS + 3;
 
   private static final int AT_ONCE = 32;
 
   private record Target(Member member, Prepared peers) {}
 
+  private final Timers timers;
   private final AddressBook book;
   private final RpcEndpoint rpc;
   private final VouchTickets tickets;
 
-  public VouchCommand(Clock clock, AddressBook book, RpcEndpoint rpc) {
+  public VouchCommand(Clock clock, Timers timers, AddressBook book, RpcEndpoint rpc) {
+    this.timers = timers;
     this.book = book;
     this.rpc = rpc;
     this.tickets = new VouchTickets(clock);
@@ -142,27 +151,45 @@ public final class VouchCommand {
   private void probe(Prepared peers, Scope scope, Consumer<Statement> done) {
     List<Long> silent = new ArrayList<>(peers.ids());
     book.learn(peers.members());
+    Runnable state = () -> done.accept(new Statement(peers.run(), scope, silent));
+    if (scope.alone()) {
+      // A pair has its arbiter, and no majority that could go on past a cut link.
+      dropThoseThatAnswer(silent, state);
+    } else {
+      listen(peers.ids(), silent, CALLS_MISSED, state);
+    }
+  }
+
+  /** A pause looks like a death, so one missed call proves too little. */
+  private void listen(List<Long> peers, List<Long> silent, int callsLeft, Runnable done) {
+    long nextMillis = timers.nowMillis() + TIMEOUT_MILLIS;
+    Runnable goOn =
+        () -> {
+          if (silent.isEmpty() || callsLeft == 1) {
+            done.run();
+          } else {
+            timers.after(
+                Math.max(0, nextMillis - timers.nowMillis()),
+                () -> listen(peers, silent, callsLeft - 1, done));
+          }
+        };
+    dropThoseThatAnswer(silent, () -> dropThoseHeard(peers, silent, goOn));
+  }
+
+  private void dropThoseThatAnswer(List<Long> silent, Runnable done) {
     rpc.callAll(
-        peers.ids(),
+        List.copyOf(silent),
         NodeReporter.REPORT_NOW,
         RpcMethod.NOTHING,
         TIMEOUT_MILLIS,
         (id, _) -> silent.remove(id),
-        () -> {
-          Runnable state = () -> done.accept(new Statement(peers.run(), scope, silent));
-          if (silent.isEmpty() || scope.alone()) {
-            // A pair has its arbiter, and no majority that could go on past a cut link.
-            state.run();
-          } else {
-            dropThoseHeard(peers.ids(), silent, state);
-          }
-        });
+        done);
   }
 
   private void dropThoseHeard(List<Long> peers, List<Long> silent, Runnable done) {
     var question = new Nodes(List.copyOf(silent));
     rpc.callAll(
-        peers.stream().filter(id -> !silent.contains(id)).toList(),
+        peers.stream().filter(id -> !silent.isEmpty() && !silent.contains(id)).toList(),
         VouchService.HEARD,
         question,
         TIMEOUT_MILLIS,
@@ -177,9 +204,10 @@ public final class VouchCommand {
         member.id(),
         VouchService.VOUCH,
         statement,
-        statement.scope().alone()
-            ? rpc.stretch(involved, ALONE_ROUND_TRIPS, VOUCH_TIMEOUT_MILLIS)
-            : VOUCH_TIMEOUT_MILLIS,
+        rpc.stretch(
+            involved,
+            statement.scope().alone() ? ALONE_ROUND_TRIPS : ROUND_TRIPS,
+            VOUCH_TIMEOUT_MILLIS),
         answer -> {
           if (answer == null) {
             report.inDoubt(member.name());

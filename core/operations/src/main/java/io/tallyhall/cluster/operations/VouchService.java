@@ -1,6 +1,7 @@
 package io.tallyhall.cluster.operations;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import io.tallyhall.cluster.identity.OnlyVoters;
 import io.tallyhall.cluster.net.AddressBook;
@@ -16,6 +17,7 @@ import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -60,6 +62,9 @@ public final class VouchService {
   static final String LACKS_SEVERAL =
       "lacks different voters in different ranges, so name the range";
 
+  private static final String OUTDATED =
+      "and the voters that remain have missed a split, merge or change of members; bring a silent node back, or salvage";
+
   static final RpcMethod<Scope, Prepared> PREPARE =
       new RpcMethod<>("vouch.prepare", Scope.class, Prepared.class);
   static final RpcMethod<Statement, Results> VOUCH =
@@ -80,6 +85,7 @@ public final class VouchService {
   private final ReplicaHost host;
   private final OnlyVoters onlyVoters;
   private final PairArbiter arbiter;
+  private final LostGenerations lostGenerations;
   private final long run;
 
   public VouchService(
@@ -97,13 +103,15 @@ public final class VouchService {
     this.routes = routes;
     this.host = host;
     this.run = random.nextLong();
+    lostGenerations = new LostGenerations(book, rpc, routes, host);
   }
 
   public void serve() {
     arbiter.serve();
+    lostGenerations.serve();
     rpc.serve(PREPARE, this::peers);
     rpc.serve(HEARD, this::heard);
-    rpc.serve(VOUCH, (_, statement, reply) -> apply(statement, reply));
+    rpc.serve(VOUCH, (_, statement, reply) -> check(statement, reply));
   }
 
   private Prepared peers(Scope scope) {
@@ -125,15 +133,41 @@ public final class VouchService {
             .toList());
   }
 
-  private void apply(Statement statement, Consumer<@Nullable Results> reply) {
-    Long range = statement.scope().range();
-    List<ReplicaView> replicas = within(statement.scope());
+  private void check(Statement statement, Consumer<@Nullable Results> reply) {
     if (statement.run() != run) {
       reply.accept(null);
-    } else if (range != null && replicas.isEmpty()) {
+      return;
+    }
+    List<ReplicaView> checked = within(statement.scope());
+    Set<Long> groups = checked.stream().map(ReplicaView::group).collect(toSet());
+    lostGenerations.find(
+        checked,
+        statement.silent(),
+        lost ->
+            apply(
+                statement,
+                within(statement.scope()).stream()
+                    .filter(view -> groups.contains(view.group()))
+                    .toList(),
+                lost,
+                reply));
+  }
+
+  private void apply(
+      Statement statement,
+      List<ReplicaView> replicas,
+      Set<Long> lost,
+      Consumer<@Nullable Results> reply) {
+    Long range = statement.scope().range();
+    if (range != null && replicas.isEmpty()) {
       reply.accept(new Results(List.of(new Result(range, false, "has no such replica"))));
     } else if (!statement.scope().alone()) {
-      reply.accept(new Results(replicas.stream().flatMap(view -> vouch(view, statement)).toList()));
+      reply.accept(
+          new Results(
+              replicas.stream()
+                  .flatMap(
+                      view -> isOutdated(view, lost) ? refusalOf(view) : vouch(view, statement))
+                  .toList()));
     } else if (range == null
         && replicas.stream().flatMap(this::otherVoters).distinct().count() > 1) {
 
@@ -146,9 +180,25 @@ public final class VouchService {
       List<Result> results = new ArrayList<>();
       AsyncSteps.forAll(
           replicas,
-          (view, next) -> goOnAlone(view, statement, results, next),
+          (view, next) -> {
+            if (isOutdated(view, lost)) {
+              refusalOf(view).forEach(results::add);
+              next.run();
+            } else {
+              goOnAlone(view, statement, results, next);
+            }
+          },
           () -> reply.accept(new Results(results)));
     }
+  }
+
+  /** One that has a leader may only be behind it. */
+  private static boolean isOutdated(ReplicaView view, Set<Long> lost) {
+    return lost.contains(view.group()) && view.leader() == Peers.NOBODY;
+  }
+
+  private static Stream<Result> refusalOf(ReplicaView outdated) {
+    return Stream.of(new Result(outdated.group(), false, OUTDATED));
   }
 
   private Stream<Result> vouch(ReplicaView view, Statement statement) {

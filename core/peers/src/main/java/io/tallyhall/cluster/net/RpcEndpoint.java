@@ -176,6 +176,10 @@ public final class RpcEndpoint {
     return transport.allReadFormat6();
   }
 
+  public boolean allReadFormat9() {
+    return transport.allReadFormat9();
+  }
+
   /** A wait that includes a round trip to that node, given as for a near one. */
   public long stretch(long node, long nearMillis) {
     return node == Peers.NOBODY ? nearMillis : roundTrips.stretch(node, 1, nearMillis);

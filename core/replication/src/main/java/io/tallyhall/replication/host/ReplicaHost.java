@@ -45,6 +45,7 @@ import io.tallyhall.replication.snapshot.SnapshotOrders;
 import io.tallyhall.replication.snapshot.SnapshotReceiver;
 import io.tallyhall.replication.snapshot.SnapshotSender;
 import io.tallyhall.replication.state.AppliedState;
+import io.tallyhall.replication.state.GroupConfig;
 import io.tallyhall.replication.state.StateMachineFactories;
 import io.tallyhall.storage.StorageSettings;
 import io.tallyhall.storage.log.LogNote;
@@ -477,6 +478,15 @@ public final class ReplicaHost {
   /** An operator states that these nodes are lost for good; see {@link Raft#giveUpOn}. */
   public VouchOutcome vouch(long group, Collection<Long> gone) {
     return vouches.giveUpOn(group, gone);
+  }
+
+  /** As the replica's whole log has it, committed or not. Null if it is empty or not here. */
+  public @Nullable GroupConfig loggedConfig(long group) {
+    LocalReplica replica = replicas.get(group);
+    AppliedState state = replica == null ? null : replica.state();
+    return replica == null || state == null
+        ? null
+        : state.configAfter(replica.raft().entriesAfter(replica.raft().applied().index()));
   }
 
   /** An operator has vouched for the group's only voter, which nobody can bear out. */

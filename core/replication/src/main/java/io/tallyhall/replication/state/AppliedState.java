@@ -86,6 +86,24 @@ public final class AppliedState {
     return List.of();
   }
 
+  /** The configuration that those entries would lead to. This applies nothing. */
+  public GroupConfig configAfter(List<Entry> entries) {
+    GroupConfig after = config;
+    for (Entry entry : entries) {
+      after =
+          switch (entry.kind()) {
+            case SPLIT ->
+                after.narrowed(
+                    entry.id(),
+                    Split.decode(entry.command()).children().getFirst().bounds().first());
+            case ABSORB -> after.widened(Absorption.decode(entry.command()).config(), List.of());
+            case SEAL, CALL_OFF, Entry.MEMBERSHIP -> after.nextGeneration();
+            default -> after;
+          };
+    }
+    return after;
+  }
+
   private void absorb(LogId entry, Absorption right) {
     Seal seal = right.config().merges().seal();
     if (seal == null || seal.generation() != config.generation()) {
