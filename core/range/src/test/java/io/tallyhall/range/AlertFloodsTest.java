@@ -141,6 +141,25 @@ class AlertFloodsTest {
         });
   }
 
+  @Test
+  void aBalanceThatOnlyALateHoldMakesLookLowCostsAChargeNoReview() {
+    Rig rig = Rig.withLimit(0, 1);
+    long endMs = rig.usage().periodEndMs();
+    decided(rig, new Request.Grant(SHOP, "tokens", "g", 1_000, Answer.NEVER));
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.MONTH).withAlertBelow(100);
+    decided(rig, new Request.PutLimit(SHOP, "tokens", spec, 0, null, 0));
+    rig.skipTo(endMs - 30_000);
+    rig.reserve("held", 950, 600_000);
+    rig.skipTo(endMs + 1_000);
+    rig.pass(1_000);
+    rig.charge("first", 1);
+
+    assertThat(rig.charge("second", 1).status()).isEqualTo(Status.ALLOWED);
+
+    var follower = (RangeMachine) rig.ranges.getFirst().follower;
+    assertThat(follower.ledger().state().callAllowance().visits()).isZero();
+  }
+
   private static void put(Rig rig, String workspace, String name, LimitSpec spec) {
     assertThat(decided(rig, new Request.PutLimit(workspace, name, spec, 100, null, 0)).status())
         .isEqualTo(Status.OK);
