@@ -1,5 +1,6 @@
 package io.tallyhall.range.escrow;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Fence;
@@ -34,17 +35,28 @@ final class Recounts {
    * For any other message of escrow. One from a later epoch shows that this range has gone back.
    */
   boolean admits(Position home, String workspace, long epoch) {
-    if (term.isFenced(home)) {
+    if (term.isFenced(home) || recountsIfUnknown(home, workspace)) {
       return false;
     }
     Account account = ledger.accounts().find(home, workspace);
     long own = account == null ? 0 : account.fence().epoch();
-    boolean isALostHome =
-        account == null && ledger.lossMark().isSet() && ledger.bounds().contains(home);
-    if ((epoch > own || isALostHome) && term.node().usesFormat9()) {
+    if (epoch > own && term.node().usesFormat9()) {
       term.pipeline().submit(new RecountCommand.Miss(home, workspace, epoch));
     }
     return epoch == own;
+  }
+
+  /** A marked range may have lost all that it had of a split workspace, even its name. */
+  boolean recountsIfUnknown(Position position, String workspace) {
+    boolean mayBeLost =
+        ledger.lossMark().isSet()
+            && term.node().usesFormat9()
+            && !ledger.bounds().covers(Bounds.ofWorkspace(position))
+            && ledger.accounts().find(position, workspace) == null;
+    if (mayBeLost) {
+      term.pipeline().submit(new RecountCommand.Miss(position.firstOfWorkspace(), workspace, 0));
+    }
+    return mayBeLost;
   }
 
   void receive(RecountQuestion question) {
