@@ -25,8 +25,21 @@ public final class CallNumber {
     return of(random.nextLong(1, MAX_SERIES - PER_SERIES), 0);
   }
 
+  /** A node numbers the reports of callers who sent no number, in series that no caller has. */
+  public static long firstOfANode(RandomGenerator random) {
+    return first(random) + MAX_SERIES * PER_SERIES;
+  }
+
+  public static boolean isOfANode(long call) {
+    return call / PER_SERIES > MAX_SERIES;
+  }
+
+  public static boolean shareASeries(long call, long other) {
+    return call / PER_SERIES == other / PER_SERIES;
+  }
+
   /** Whether that call had surely begun by the time that the other did. */
   public static boolean beganBy(long call, long other) {
-    return call / PER_SERIES == other / PER_SERIES && call <= other;
+    return shareASeries(call, other) && call <= other;
   }
 }

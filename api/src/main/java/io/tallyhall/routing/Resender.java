@@ -56,6 +56,11 @@ public final class Resender {
     this.gates = new Gates(router, scheduler, backoff, this::start);
   }
 
+  /** For a node, before its first call. A hold need not remember such numbers for long. */
+  public void numberAsANode() {
+    lastCallNumber = CallNumber.firstOfANode(random);
+  }
+
   /**
    * Sets {@code first_sent_at}, and calls {@code done} exactly once, at most some 25 ms after the
    * timeout.

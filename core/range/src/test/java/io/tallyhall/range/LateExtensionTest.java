@@ -1,12 +1,16 @@
 package io.tallyhall.range;
 
 import static io.tallyhall.range.Rig.SHOP;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.CallNumber;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.ledger.command.Renewals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -105,6 +109,83 @@ class LateExtensionTest {
       rig.skipTo(rig.millis() + 2_000);
       calls.forEach(copy -> assertThat(rig.ask(copy)).isEqualTo(answer));
     }
+  }
+
+  @Test
+  void noCopyExtendsAHoldHoweverManySendersItHasHad() {
+    Rig rig = Rig.withLimit(100, 1);
+    rig.reserve("k", 9, 3_000);
+    for (int series = 1; series <= Renewals.MAX_CALLS; series++) {
+      rig.tick(1);
+      assertThat(expiryAfterReport(rig, series, 0)).isEqualTo(rig.millis() + 8_000);
+    }
+    long answered = rig.millis() + 8_000;
+    rig.pass(2_000);
+    assertThat(expiryAfterReport(rig, 1, 0)).isEqualTo(answered);
+
+    long stranger = Renewals.MAX_CALLS + 1;
+    assertThat(expiryAfterReport(rig, stranger, 0)).isEqualTo(answered);
+    assertThat(rig.ask(extension(CallNumber.of(stranger, 1), 8_000)).status())
+        .isEqualTo(Status.INVALID);
+    assertThat(rig.ask(extension(CallNumber.of(1, 1), 7_000)))
+        .isEqualTo(new Answer.Extended(rig.millis() + 7_000));
+    assertThat(rememberedCalls(rig)).isEqualTo(Renewals.MAX_CALLS);
+    rig.assertSound();
+  }
+
+  @Test
+  void norHoweverOftenOneSenderHasAskedForLess() {
+    Rig rig = Rig.withLimit(100, 1);
+    rig.reserve("k", 9, 3_000);
+    List<Request.Decide> calls = new ArrayList<>();
+    for (int count = 0; count < 40; count++) {
+      long ttlMs = 60_000 - 100 * count;
+      calls.add(extension(CallNumber.of(1, count), ttlMs));
+      var answer = new Answer.Extended(rig.millis() + ttlMs);
+      assertThat(rig.ask(calls.getLast())).isEqualTo(answer);
+      rig.skipTo(rig.millis() + 2_000);
+      calls.forEach(copy -> assertThat(rig.ask(copy)).isEqualTo(answer));
+    }
+    assertThat(rememberedCalls(rig)).isEqualTo(Renewals.FEW_CALLS);
+  }
+
+  @Test
+  void theNumbersOfManyNodesTakeFewPlacesAndNoCallers() {
+    Rig rig = Rig.withLimit(100, 1);
+    rig.reserve("k", 9, 3_000);
+    expiryAfterReport(rig, 1, 0);
+    Random random = new Random(1);
+    for (int node = 0; node < 200; node++) {
+      rig.ask(extension(CallNumber.firstOfANode(random), 8_000));
+    }
+    long answered = rig.millis() + 8_000;
+    rig.pass(2_000);
+    assertThat(expiryAfterReport(rig, 1, 0)).isEqualTo(answered);
+    assertThat(rememberedCalls(rig)).isEqualTo(Renewals.FEW_CALLS + 1);
+  }
+
+  @Test
+  void aFurtherSenderNeedsMemoryAndAKnownOneNone() {
+    Rig rig = Rig.withLimit(100, 1);
+    rig.reserve("k", 9, 3_000);
+    for (int series = 1; series <= Renewals.FEW_CALLS; series++) {
+      expiryAfterReport(rig, series, 0);
+    }
+    rig.budgetBytes = 0;
+    rig.pass(100);
+    assertThat(rig.ask(extension(CallNumber.of(99, 0), 8_000)).status()).isEqualTo(Status.BUSY);
+    assertThat(expiryAfterReport(rig, 1, 1)).isEqualTo(rig.millis() + 8_000);
+  }
+
+  private static Request.Decide extension(long number, long ttlMs) {
+    return Request.Decide.extend(SHOP, "k", ttlMs).numbered(number);
+  }
+
+  private static int rememberedCalls(Rig rig) {
+    var holds = ((RangeMachine) rig.ranges.getFirst().machine).ledger().state().holds();
+    return requireNonNull(requireNonNull(holds.get(Position.of(SHOP, "k"))).renewals())
+        .calls()
+        .size();
   }
 
   @Test

@@ -183,6 +183,23 @@ class ReportTest {
     assertThat(rig.ask(Decide.commit(SHOP, key, tokens(7))).status()).isEqualTo(Status.NOT_FOUND);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aKeyWithARecentBillIsNotTakenForUnusedOnceItsHoldIsForgotten(int ways) {
+    reserve(1_000, ways, 10, 100);
+    rig.skipTo(rig.millis() + 20 * 3_600_000);
+    rig.pass(1_000);
+    rig.ask(report(7));
+    rig.skipTo(rig.millis() + 10 * 3_600_000);
+    rig.forget(key);
+
+    assertThat(rig.ask(report(9)).status()).isEqualTo(Status.TOO_OLD);
+    assertThat(rig.ask(Decide.commit(SHOP, key, tokens(9))).status()).isEqualTo(Status.TOO_OLD);
+    assertThat(rig.ask(Decide.commit(SHOP, "unused", tokens(9))).status())
+        .isEqualTo(Status.NOT_FOUND);
+    assertUsage(7, 0, 0);
+  }
+
   @Test
   void aReleaseBillsNothingAndRefusesLaterReports() {
     reserve(1_000, 1, 100, 1_000);

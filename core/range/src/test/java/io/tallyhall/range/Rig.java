@@ -190,10 +190,10 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   /** If set, nothing more may be admitted, though the heap has all that it has counted. */
   boolean admitsNothing;
 
+  long retentionMs = Rules.MAX_TTL_MS;
   long forgottenThroughMs;
 
   /** A longer one stands for a raise, after which no more is remembered yet. */
-  long retentionMs = Rules.MAX_TTL_MS;
 
   boolean slowDisk;
   boolean aboutToLead;
@@ -623,7 +623,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
   @Override
   public long remembersSinceMs(long nowMs) {
-    return nowMs - Rules.MAX_TTL_MS;
+    return nowMs - retentionMs;
   }
 
   @Override

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which grant pays for which work, on an hourly limit whose keys lie in the last range. */
@@ -401,6 +402,51 @@ class WalletStoriesTest {
         .map(size -> ((Answer.Reported) decided(rig, report.growingTo(tokens(size)))).grown())
         .containsExactly(false, true);
     assertLeft(Map.of(), 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void expiredCreditPaysForNoLaterGrowthOrExcess(boolean soft, boolean grows) {
+    put(HOURLY.withSoft(soft), 0);
+    grant("promotion", 200, SOON_MS);
+    grant("paid", 1_000, Answer.NEVER);
+    String first = reserve(100);
+    String second = reserve(100);
+    waitUntil(SOON_MS);
+    if (grows) {
+      decided(rig, Decide.report(SHOP, first, tokens(100), HOUR_MS).growingTo(tokens(200)));
+      decided(rig, Decide.release(SHOP, second));
+      commit(first, 200);
+    } else {
+      commit(first, 200);
+      decided(rig, Decide.release(SHOP, second));
+    }
+    assertLeft(Map.of("paid", 900L), 900);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefundOfAFoldedKeyRevivesNoCredit(boolean takenBackFirst) {
+    put(LimitSpec.of(LIMIT, PeriodKind.LIFETIME), 0);
+    grant("bounced", 600, Answer.NEVER);
+    String old = charge(600);
+    grant("second", 100, Answer.NEVER);
+    charge(100);
+    grant("third", 5, Answer.NEVER);
+    var takeBack = new Request.TakeBack(SHOP, LIMIT, "bounced");
+    if (takenBackFirst) {
+      decided(rig, takeBack);
+    }
+    waitUntil(START_MS + 72 * HOUR_MS);
+    grant("fourth", 5, Answer.NEVER);
+    String recent = charge(10);
+    decided(rig, takeBack);
+    rig.retentionMs = 168 * HOUR_MS;
+
+    assertThat(decided(rig, Decide.refund(SHOP, old, Amounts.NONE)).status())
+        .isEqualTo(Status.TOO_OLD);
+    refund(recent);
+    assertLeft(Map.of("third", 5L, "fourth", 5L), 10);
   }
 
   private void put(LimitSpec spec, long size) {

@@ -69,7 +69,7 @@ public final class WalletKeeper {
       // A plain charge leaves no time behind. It can be as late as this entry.
       schedule.noteKeyAt(Math.min(entryMs, wallet.dueAtMs() - 1));
     }
-    countChange(current, Long.MAX_VALUE);
+    countChange(current, Long.MAX_VALUE, Wallet.NO_HOLD);
     return true;
   }
 
@@ -92,16 +92,17 @@ public final class WalletKeeper {
   /**
    * For a call on {@link WalletRoute#BY_WALLET}.
    *
+   * @param hold see {@link Wallet#count(CounterKey, long, long, Usage, long)}
    * @param paid what {@code inBudget} takes from what is free
    * @param inBudget enters it in home's allotment
    */
-  public void count(int limit, long keyMs, long paid, Runnable inBudget) {
+  public void count(int limit, long keyMs, long hold, long paid, Runnable inBudget) {
     requireCount();
     schedule.noteKeyAt(keyMs);
     Allotment pool = home.touch(limit, keyMs);
     pool.advance(Math.max(0, paid - pool.free()));
     inBudget.run();
-    countChange(Wallets.keyOf(limit, pool), keyMs);
+    countChange(Wallets.keyOf(limit, pool), keyMs, hold);
     publish();
   }
 
@@ -150,10 +151,10 @@ public final class WalletKeeper {
   }
 
   /** Sums up the spans of keys from before that instant. */
-  public void fold(long oldestKeyMs) {
+  public void fold(long oldestKeyMs, boolean usesFormat9) {
     Limit live = heir();
     List<Period> stored = live == null ? List.of() : home.periods(live.id()).periods();
-    wallet.fold(oldestKeyMs, stored.isEmpty() ? 0 : stored.getFirst().startMs());
+    wallet.fold(oldestKeyMs, stored.isEmpty() ? 0 : stored.getFirst().startMs(), usesFormat9);
   }
 
   /**
@@ -264,7 +265,7 @@ public final class WalletKeeper {
     }
   }
 
-  private void countChange(CounterKey period, long keyMs) {
+  private void countChange(CounterKey period, long keyMs, long hold) {
     Allotment pool = poolOf(period);
     Usage change = pool.talliedUsage().minus(pool.tally().counted);
     long work =
@@ -274,7 +275,7 @@ public final class WalletKeeper {
     change = new Usage(Math.max(0, work), change.held(), change.holds());
     pool.tally().counted = pool.talliedUsage();
     if (!change.equals(Usage.NONE)) {
-      wallet.count(period, keyMs, change, schedule.nextSpan());
+      wallet.count(period, keyMs, hold, change, schedule.nextSpan());
     }
   }
 

@@ -232,6 +232,12 @@ public record Wallets(Account account) {
         || (wallet != null && !wallet.outlook().beginsASpanBetween(earlierMs, laterMs));
   }
 
+  /** Whether its wallet can no longer tell what a refund of that key would give back. */
+  public boolean hasFolded(int limit, Period period, long keyMs) {
+    Wallet wallet = openFor(limit(limit));
+    return wallet != null && wallet.hasFolded(new CounterKey(limit, period.endMs()), keyMs);
+  }
+
   /** Whether a wallet has ended that period. */
   public boolean hasLeft(int limit, Period period) {
     WalletSchedule schedule = account.schedules.isEmpty() ? null : scheduleOf(limit(limit));

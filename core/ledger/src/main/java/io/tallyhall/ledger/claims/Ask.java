@@ -8,6 +8,7 @@ import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.wallet.Wallet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +20,17 @@ import org.jspecify.annotations.Nullable;
  * @param held by the hold that ends
  */
 public record Ask(
-    Use use, int[] limits, long timeMs, @Nullable Cost held, @Nullable Cost asked, long endsByMs)
+    Use use,
+    int[] limits,
+    long timeMs,
+    @Nullable Cost held,
+    @Nullable Cost asked,
+    long endsByMs,
+    long hold)
     implements Needs {
-  /** For anything but the end of a hold. */
+  /** For a new key. */
   public Ask(Use use, int[] limits, long timeMs, @Nullable Cost held, @Nullable Cost asked) {
-    this(use, limits, timeMs, held, asked, Long.MAX_VALUE);
+    this(use, limits, timeMs, held, asked, Long.MAX_VALUE, Wallet.NO_HOLD);
   }
 
   /** For a new key, on the live limits of its meters. */
@@ -33,7 +40,7 @@ public record Ask(
 
   /** For a hold that ends at that instant, unless it has expired. */
   public Ask endingAt(long nowMs) {
-    return new Ask(use, limits, timeMs, held, asked, Math.min(endsByMs, nowMs));
+    return new Ask(use, limits, timeMs, held, asked, Math.min(endsByMs, nowMs), hold);
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.wallet.Wallet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     on that; 0 for anything else
  * @param refund null for any other kind
  * @param isTallied whether home notes its usage for a wallet, so that its holder must not tell it
+ * @param hold only in a tallied claim on a hold, from cluster format 9
  */
 public record Claim(
     Kind kind,
@@ -30,8 +32,19 @@ public record Claim(
     long expiresAtMs,
     List<Line> lines,
     @Nullable Refund refund,
-    boolean isTallied)
+    boolean isTallied,
+    long hold)
     implements Needs {
+  public Claim(
+      Kind kind,
+      long timeMs,
+      long expiresAtMs,
+      List<Line> lines,
+      @Nullable Refund refund,
+      boolean isTallied) {
+    this(kind, timeMs, expiresAtMs, lines, refund, isTallied, Wallet.NO_HOLD);
+  }
+
   public Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines, boolean isTallied) {
     this(kind, timeMs, expiresAtMs, lines, null, isTallied);
   }
@@ -170,6 +183,10 @@ public record Claim(
     return refund == null ? Needs.super.route(account, line, nowMs) : WalletRoute.BY_BUDGET;
   }
 
+  public Claim onHold(long id) {
+    return isTallied ? new Claim(kind, timeMs, expiresAtMs, lines, refund, true, id) : this;
+  }
+
   public boolean talliesOn(Account account, int limit) {
     return isTallied && account.limitSet().limit(limit).spec().takesGrants();
   }
@@ -241,7 +258,8 @@ public record Claim(
   }
 
   public void write(ByteWriter out) {
-    out.u8(kind.ordinal() + (isTallied ? KINDS.length : 0)).varint(timeMs).varint(expiresAtMs);
+    int form = hold != Wallet.NO_HOLD ? NAMES_ITS_HOLD : isTallied ? 1 : 0;
+    out.u8(kind.ordinal() + form * KINDS.length).varint(timeMs).varint(expiresAtMs);
     out.varint(lines.size());
     for (int i = 0; i < lines.size(); i++) {
       Line line = lines.get(i);
@@ -251,10 +269,13 @@ public record Claim(
     if (refund != null) {
       refund.write(out);
     }
+    if (form == NAMES_ITS_HOLD) {
+      out.fixed64(hold);
+    }
   }
 
   public static Claim read(ByteReader in) {
-    int code = in.upTo(2 * KINDS.length - 1);
+    int code = in.upTo(3 * KINDS.length - 1);
     Kind kind = KINDS[code % KINDS.length];
     return new Claim(
         kind,
@@ -262,7 +283,8 @@ public record Claim(
         in.varint(),
         readLines(in),
         kind == Kind.REFUND ? Refund.read(in) : null,
-        code >= KINDS.length);
+        code >= KINDS.length,
+        code / KINDS.length == NAMES_ITS_HOLD ? in.fixed64() : Wallet.NO_HOLD);
   }
 
   /**
@@ -277,5 +299,6 @@ public record Claim(
     return List.of(lines);
   }
 
+  private static final int NAMES_ITS_HOLD = 2;
   private static final Kind[] KINDS = Kind.values();
 }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param last the newest addition, if there is one
  */
 public record EndedHold(KeyRecord.HoldEnd end, KeyRecord.@Nullable Addition last) {
+  private static final long TRACE_EVERY_MS = 600_000;
+
   /**
    * An addition's place after its hold.
    *
@@ -79,6 +81,20 @@ public record EndedHold(KeyRecord.HoldEnd end, KeyRecord.@Nullable Addition last
   public static Position positionOf(Position key, long holdDecidedAtMs, long number) {
     long offset = holdDecidedAtMs * 0x9e3779b97f4a7c15L + number;
     return new Position(key.workspace(), key.keyHigh(), key.keyLow() + offset);
+  }
+
+  /**
+   * Where additions leave an empty record, from cluster format 9. They are found only through their
+   * hold's record, which expires sooner, and a caller must not then take the key for unused. This
+   * is part of the disk format.
+   */
+  public static Position traceOf(Position key) {
+    return positionOf(key, 0, -1);
+  }
+
+  /** The store's margin covers one that follows soon after the key's last record. */
+  public static boolean needsATrace(KeyRecord.Addition added) {
+    return added.decidedAtMs() / TRACE_EVERY_MS != added.link().previousAtMs() / TRACE_EVERY_MS;
   }
 
   /** If so, a commit is a final report. */

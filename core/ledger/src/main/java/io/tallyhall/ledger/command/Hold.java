@@ -89,13 +89,16 @@ public record Hold(
         cost, expiresAtMs, new Progress(terms().reserved(), terms().totalsWith(totals)), renewals);
   }
 
-  public Hold renewedBy(Command.Renew renew, long timeMs) {
+  public Hold renewedBy(Command.Renew renew, long timeMs, boolean usesFormat9) {
     Renewals known = renewals == null ? Renewals.NONE : renewals;
     long fromMs =
         known.fromMs(renew.call(), renew.fromMs() == 0 ? timeMs : Math.min(renew.fromMs(), timeMs));
     var call = new Renewals.Call(renew.call(), fromMs, renew.ttlMs());
     Hold renewed =
-        with(cost, expiresAtMs, progress, known.with(call)).lastingUntil(fromMs + renew.ttlMs());
+        with(cost, expiresAtMs, progress, usesFormat9 ? known.with(call) : known.withFew(call));
+    if (!usesFormat9 || known.hasPlaceFor(renew.call())) {
+      renewed = renewed.lastingUntil(fromMs + renew.ttlMs());
+    }
     return renew.totals() == null ? renewed : renewed.reporting(renew.totals());
   }
 

@@ -21,6 +21,15 @@ public record HoldTerms(
     @Nullable Progress progress,
     @Nullable Details details,
     @Nullable Renewals renewals) {
+  /** Tells it from its workspace's other holds. It is never 0, and is part of the disk format. */
+  public long id() {
+    return idAt(position);
+  }
+
+  public static long idAt(Position position) {
+    return position.keyLow() | 1;
+  }
+
   /** What its reserve asked for. */
   public Cost reserved() {
     return progress == null ? cost : progress.reserved();
@@ -50,11 +59,11 @@ public record HoldTerms(
 
   /** A hold is settled on the limits and in the periods that admitted it. */
   public Ask askToEnd(@Nullable Cost work) {
-    return new Ask(Use.END_HOLD, limits, decidedAtMs, cost, work, expiresAtMs);
+    return new Ask(Use.END_HOLD, limits, decidedAtMs, cost, work, expiresAtMs, id());
   }
 
   public Ask askToGrow(Cost size) {
-    return new Ask(Use.GROW, limits, decidedAtMs, null, size.beyond(cost));
+    return new Ask(Use.GROW, limits, decidedAtMs, null, size.beyond(cost), Long.MAX_VALUE, id());
   }
 
   public KeyRecord.Unused unused(HoldState state) {

@@ -98,7 +98,7 @@ public record PendingClaim(
     return switch (verdict.kind()) {
       case AGAIN -> null;
       case DENIED -> {
-        if (claim.kind() == Claim.Kind.GROWTH) {
+        if (claim.kind() != Claim.Kind.ADMISSION) {
           yield null;
         }
 
@@ -109,6 +109,10 @@ public record PendingClaim(
       }
       case GRANTED -> verdict.overages().isEmpty() ? wanted : withShortfall(verdict, limitSet);
     };
+  }
+
+  public PendingClaim onHold(long id) {
+    return new PendingClaim(position, claim.onHold(id), wanted, details, madeAtMs);
   }
 
   /** With the shortfall that its subject's and member's limits leave. */

@@ -101,6 +101,9 @@ record ClaimCommands(
       long endsAtMs = account.keepsOrder() ? holds.endOf(hold, timeMs) : timeMs;
       pending = PendingClaim.of(account, hold, mayClaim.command(), timeMs, endsAtMs);
     }
+    if (pending.claim().isTallied() && pending.claim().kind().isOnHold() && ledger.usesFormat9()) {
+      pending = pending.onHold(HoldTerms.idAt(position));
+    }
     if (pending.details() != null) {
       Verdict ofParty =
           budgetsOf(account, pending).judge(pending.claim(), Verdict.GRANTED, position);
@@ -188,6 +191,8 @@ record ClaimCommands(
     }
     if (!isReadyFor(home, claim, grounds)) {
       return Verdict.AGAIN;
+    } else if (claim.refund() != null && ledger.usesFormat9() && Refunds.isTooOld(home, claim)) {
+      return Refunds.TOO_OLD;
     }
     Evidence evidence = grounds.at(timeMs);
     Verdict verdict = ClaimJudge.decide(home, claim, evidence, rules.blame(ledger), timeMs);
@@ -266,7 +271,11 @@ record ClaimCommands(
     List<Claim.Line> kept =
         claim.lines().stream().filter(line -> !isForgotten(home, claim, line)).toList();
     Verdict verdict =
-        judge(home, new Claim(claim.kind(), claim.timeMs(), 0, kept, claim.isTallied()), grounds);
+        judge(
+            home,
+            new Claim(claim.kind(), claim.timeMs(), 0, kept, claim.isTallied())
+                .onHold(claim.hold()),
+            grounds);
     return verdict.overages().isEmpty()
         ? verdict
         : new Verdict(

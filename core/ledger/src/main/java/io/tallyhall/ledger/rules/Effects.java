@@ -12,6 +12,7 @@ import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.command.Details;
+import io.tallyhall.ledger.command.EndedHold;
 import io.tallyhall.ledger.command.Hold;
 import io.tallyhall.ledger.command.HoldTerms;
 import io.tallyhall.ledger.command.KeyRecord;
@@ -53,7 +54,8 @@ public final class Effects {
         ask.held(),
         ask.asked(),
         granted,
-        ask.endsByMs());
+        ask.endsByMs(),
+        ask.hold());
   }
 
   /** The same, for the commonest commands, which make no {@link Ask}. */
@@ -65,13 +67,15 @@ public final class Effects {
       @Nullable Cost held,
       @Nullable Cost asked,
       Verdict granted,
-      long endsByMs) {
+      long endsByMs,
+      long hold) {
     LimitSet limitSet = account.limitSet();
     if (use.isOnHold()) {
       new PastPeriodWork(ledger, account).prepare(limits, timeMs);
     }
     if (limitSet.hasWallets() && account.isHome()) {
-      countBesideWallets(account, new Ask(use, limits, timeMs, held, asked, endsByMs), granted);
+      countBesideWallets(
+          account, new Ask(use, limits, timeMs, held, asked, endsByMs, hold), granted);
       return;
     }
     boolean needsAReview = false;
@@ -195,12 +199,22 @@ public final class Effects {
         }
         rules().asStored(record).write(endedAtMs, details, payload);
         store(record.positionFor(key), endedAtMs);
+        if (record instanceof KeyRecord.Addition added && ledger.usesFormat9()) {
+          leaveTrace(key, added, endedAtMs);
+        }
         if (details != null) {
           itemise(key, details, record.billed(), record.decidedAtMs());
         }
       }
     }
     return state;
+  }
+
+  private void leaveTrace(Position key, KeyRecord.Addition added, long endedAtMs) {
+    if (EndedHold.needsATrace(added)) {
+      new KeyRecord.Voided(endedAtMs).write(endedAtMs, payload);
+      store(EndedHold.traceOf(key), endedAtMs);
+    }
   }
 
   /** As {@link #become}, for the commonest record, with no object made. */

@@ -60,7 +60,8 @@ final class HoldRules {
       case EXTEND -> become(whole(hold).lastingUntil(timeMs + row.ttlMs));
       case EXTEND_UNTIL -> become(whole(hold).lastingUntil(row.untilMs));
       case REPORT -> become(whole(hold).reporting(row.cost()).lastingUntil(timeMs + row.ttlMs));
-      case RENEW -> become(whole(hold).renewedBy((Command.Renew) row.onKey(), timeMs));
+      case RENEW ->
+          become(whole(hold).renewedBy((Command.Renew) row.onKey(), timeMs, ledger.usesFormat9()));
       case GROW -> grow(hold, row.cost(), row.proof);
       case REVIEW -> whole(hold);
       default -> throw new AssertionError(row.tag);
@@ -239,7 +240,8 @@ final class HoldRules {
         hold.cost(),
         work,
         Verdict.GRANTED,
-        account.keepsOrder() ? holds.endOf(hold, ledger.timeMs()) : hold.expiresAtMs());
+        account.keepsOrder() ? holds.endOf(hold, ledger.timeMs()) : hold.expiresAtMs(),
+        hold.id());
     if (hold.details() != null) {
       budgetsOf(account, hold).count(hold.askToEnd(work), work);
     }

@@ -20,6 +20,7 @@ import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.Claims;
 import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.ledger.state.RestoreState;
+import io.tallyhall.ledger.wallet.Wallet;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +130,8 @@ final class KeyRules {
     }
 
     // It fits. The spending and the key's new state are one step.
-    effects.countAlone(account, use, limits, timeMs, null, cost, Verdict.GRANTED, Long.MAX_VALUE);
+    effects.countAlone(
+        account, use, limits, timeMs, null, cost, Verdict.GRANTED, Long.MAX_VALUE, Wallet.NO_HOLD);
     if (call.isReserve()) {
       hold(call, account, limits, timeMs);
     } else {

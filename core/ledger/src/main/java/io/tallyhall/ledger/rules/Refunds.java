@@ -1,9 +1,12 @@
 package io.tallyhall.ledger.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.command.Details;
 import io.tallyhall.ledger.command.KeyRecord;
@@ -27,6 +30,9 @@ import java.util.stream.Stream;
  * the copy counts it at the key's holder, subject and member.
  */
 public final class Refunds {
+  /** The only denial of a refund. It leaves no record. */
+  static final Verdict TOO_OLD = new Verdict(Verdict.Kind.DENIED, 0, List.of());
+
   private Refunds() {}
 
   /**
@@ -103,6 +109,23 @@ public final class Refunds {
             refund.isNamedByItsKey(),
             ledger.usesFormat8() ? returned : null),
         refund.details());
+  }
+
+  /**
+   * A key's record may outlast what a wallet knows of it, after an outage or a longer retention.
+   */
+  static boolean isTooOld(Account home, Claim claim) {
+    for (Claim.Line line : claim.lines()) {
+      Limit limit = home.limitSet().limit(line.limit());
+      for (Claim.Bill bill : requireNonNull(claim.refund()).on(limit)) {
+        if (line.period().contains(bill.timeMs())
+            && bill.cost().on(limit.meter()) > 0
+            && home.wallets().hasFolded(limit.id(), line.period(), bill.timeMs())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** False if a wallet is not yet ready for it. */

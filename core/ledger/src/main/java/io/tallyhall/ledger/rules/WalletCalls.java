@@ -10,6 +10,7 @@ import io.tallyhall.ledger.budget.WalletRoute;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.state.LedgerState;
+import io.tallyhall.ledger.wallet.Wallet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,8 @@ record WalletCalls(LedgerState ledger, Account account) {
     WalletKeeper keeper = keeperOf(limit);
     WalletRoute route = call.route(account, line, ledger.timeMs());
     if (keeper != null && route == WalletRoute.BY_WALLET) {
-      keeper.count(limit, call.timeMs(), call.need(account, line) - overage, inBudget);
+      long hold = ledger.usesFormat9() ? call.hold() : Wallet.NO_HOLD;
+      keeper.count(limit, call.timeMs(), hold, call.need(account, line) - overage, inBudget);
     } else {
       inBudget.run();
     }

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** Adds work and holds to their spans, and takes refunds and unused holds off them. */
 record Counting(WalletState state, long nextSpan) {
-  void count(PeriodSpending period, long keysSpan, Usage change) {
+  void count(PeriodSpending period, long keysSpan, long hold, Usage change) {
     Span span = period.spansOf(keysSpan).getFirst();
     if (period.isFinal()
         || span.holds() + change.holds() < 0
@@ -16,16 +16,24 @@ record Counting(WalletState state, long nextSpan) {
       throw new AssertionError(
           "span %d of %s cannot take %s".formatted(keysSpan, period.key, change));
     }
+    boolean mayBeLate =
+        hold != Wallet.NO_HOLD && !state.isOpen(span) && period.pledgesEndedGrants();
     if (change.held() > 0) {
       pledge(span, change.held());
     } else if (!state.isOpen(span)) {
       state.pinOpenSpan();
     }
     span.add(change);
+    if (mayBeLate || span.late() != null) {
+      span.changeLate(late -> note(late, span, hold, change, mayBeLate));
+    }
     long returned = state.isOpen(span) ? 0 : Math.clamp(-change.held(), 0, period.takenForHolds);
     period.takenForHolds -= returned;
     period.size.left += returned;
-    long unused = period.soft ? -span.unpaid() : -change.held() - change.work();
+    long unused =
+        period.soft
+            ? Math.max(-span.unpaid(), span.endedBeyond(0, true, span.paid()).sum())
+            : -change.held() - change.work();
     if (unused > 0) {
       release(span, unused);
     }
@@ -47,6 +55,24 @@ record Counting(WalletState state, long nextSpan) {
     span.add(Usage.ofWork(-period.excessDebt()));
   }
 
+  private void note(LateUse late, Span span, long hold, Usage change, boolean isLate) {
+    long more = change.work() + change.held();
+    if (change.holds() < 0) {
+      late.end(hold, -change.held(), change.work());
+    }
+    if (isLate && more > 0) {
+      state.endings = Math.max(1, state.endings);
+      if (change.holds() < 0) {
+        late.addWork(state.endings, more);
+      } else {
+        late.grow(hold, state.endings, more);
+      }
+    }
+    if (span.holds() == 0) {
+      late.forgetHolds();
+    }
+  }
+
   private void pledge(Span span, long amount) {
     PeriodSpending period = span.period;
     if (period.soft && state.isOpen(span)) {
@@ -65,7 +91,7 @@ record Counting(WalletState state, long nextSpan) {
       span.addPaid(-amount);
       return;
     }
-    Parts freed = span.parts.last(amount);
+    Parts freed = span.surplus(amount, true);
     freed.forEach(span::giveBack);
     List<Span> all = span.period.spans;
     List<Span> later = all.subList(all.indexOf(span) + 1, all.size());
@@ -92,7 +118,7 @@ record Counting(WalletState state, long nextSpan) {
         state.unpinOpenSpan();
         span.addPaid(-ofUsed);
       } else {
-        refundClosed(span, ofUsed);
+        refundClosed(span, ofUsed, refunded);
       }
       span.add(Usage.ofWork(-refunded));
       period.refunded += refunded;
@@ -101,13 +127,15 @@ record Counting(WalletState state, long nextSpan) {
     new Settlement(state).run();
   }
 
-  private void refundClosed(Span span, long amount) {
+  private void refundClosed(Span span, long amount, long work) {
     state.pinOpenSpan();
+    Parts freed = span.endedBeyond(work, true, amount);
+    Parts rest = span.parts.minus(freed);
     // Any of the span's keys may be the one that a taken-back grant did not pay for.
-    Parts freed = span.parts.only(source -> !source.isTakenBack()).last(amount);
-    Parts lost = span.parts.only(Source::isTakenBack).last(amount - freed.sum());
-    // A span that was folded too soon has forgotten which ended source paid.
-    long forgotten = amount - freed.sum() - lost.sum();
+    rest.only(source -> !source.isTakenBack()).last(amount - freed.sum()).forEach(freed::add);
+    rest.only(Source::isTakenBack).last(amount - freed.sum()).forEach(freed::add);
+    // Before cluster format 9, a span could be folded too soon, and forget which source paid.
+    long forgotten = amount - freed.sum();
     long expired = freed.only(Source::hasExpired).sum() + forgotten;
     Parts regained = freed.only(source -> source.isLive() && !source.isSize());
     if (expired > 0) {
@@ -115,7 +143,6 @@ record Counting(WalletState state, long nextSpan) {
     }
     keepFromOpenSpan(regained);
     freed.forEach(span::giveBack);
-    lost.forEach(span::giveBack);
     span.addPaid(-forgotten);
     span.period.receipt.foldedCredit -= forgotten;
     if (expired > 0) {

@@ -64,7 +64,7 @@ record Endings(WalletState state, long nextSpan) {
           state.closeSpan(nextSpan);
           hasClosed = true;
         }
-        credit.untilSpan = state.spanNumber;
+        state.end(credit);
         credit.takenBack = credit.left;
       }
     }
@@ -82,7 +82,7 @@ record Endings(WalletState state, long nextSpan) {
     if (!ending.stream().allMatch(grant -> isUsedUpForGood(grant, paying))) {
       state.closeSpan(nextSpan);
     }
-    ending.forEach(source -> source.untilSpan = state.spanNumber);
+    ending.forEach(state::end);
   }
 
   private static boolean isUsedUpForGood(Source grant, Set<Source> paying) {

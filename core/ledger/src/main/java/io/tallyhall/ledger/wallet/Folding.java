@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Drops the detail that no later event can ask for. It changes no amount, now or later. */
-record Folding(WalletState state) {
+record Folding(WalletState state, boolean usesFormat9) {
   /** Of grants that can pay nothing more, so that a resend of one still replays. */
   static final int REMEMBERED_KEYS = 1_000;
 
@@ -18,7 +18,7 @@ record Folding(WalletState state) {
   }
 
   /** A hold's end may relieve any later span, so only those before the first hold can fold. */
-  private static void fold(PeriodSpending period, long oldestKeysSpan) {
+  private void fold(PeriodSpending period, long oldestKeysSpan) {
     List<Span> spans = period.spans;
     int count = 0;
     while (count < spans.size()
@@ -29,6 +29,11 @@ record Folding(WalletState state) {
     }
     if (count > 0) {
       List<Span> unreachable = spans.subList(0, count);
+      if (usesFormat9
+          && period.isRunning()
+          && (count > 1 || spans.getFirst().parts.hasAny(it -> !it.isLive()))) {
+        state.foldedBelow = Math.max(state.foldedBelow, spans.get(count).number);
+      }
       Span folded = new Span(period, spans.getFirst().number);
       for (Span span : unreachable) {
         folded.add(Usage.ofWork(span.work()));

@@ -36,6 +36,18 @@ final class Parts {
     }
   }
 
+  Parts plus(Parts other) {
+    Parts sum = only(_ -> true);
+    other.forEach(sum::add);
+    return sum;
+  }
+
+  Parts minus(Parts other) {
+    Parts rest = only(_ -> true);
+    other.forEach((source, part) -> rest.add(source, -part));
+    return rest;
+  }
+
   void set(Source source, long amount) {
     amounts.put(source, amount);
   }

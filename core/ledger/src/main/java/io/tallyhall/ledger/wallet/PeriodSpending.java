@@ -96,6 +96,11 @@ final class PeriodSpending {
     return maySpend(source) ? Long.MAX_VALUE : 0;
   }
 
+  /** If not, the end of none of its holds can free an ended grant. */
+  boolean pledgesEndedGrants() {
+    return totals.holding.stream().anyMatch(span -> span.parts.hasAny(it -> !it.isLive()));
+  }
+
   boolean mayCallBack() {
     return debt() > 0 && reach.hasAny(Source::isLive);
   }

@@ -110,9 +110,7 @@ record Receipts(WalletState state) {
   private long expired(Receipt receipt, long throughMs) {
     Parts unspent = new Parts();
     state.sources.forEach(it -> unspent.add(it, receipt.tellsOf(it, throughMs) ? it.left : 0));
-    state
-        .holdingSpans()
-        .forEach(span -> span.parts.last(span.paid() - span.used()).forEach(unspent::add));
+    state.holdingSpans().forEach(span -> span.pledged().forEach(unspent::add));
     return sum(receipt.forgottenExpired, unspent.only(it -> receipt.tellsOf(it, throughMs)).sum());
   }
 
@@ -121,7 +119,7 @@ record Receipts(WalletState state) {
     return period.sum(
         span -> {
           Parts parts = state.isOpen(span) ? state.openParts() : span.parts;
-          Parts pledged = parts.last(span.holds() == 0 ? 0 : span.paid() - span.used());
+          Parts pledged = span.holds() == 0 ? new Parts() : state.pledged(span);
           return parts.only(wanted).sum() - pledged.only(wanted).sum();
         });
   }

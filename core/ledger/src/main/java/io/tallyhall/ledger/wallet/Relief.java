@@ -79,7 +79,11 @@ record Relief(Source source, long amount, List<Span> spans) {
     long rest = amount;
     for (int i = 0; rest > 0 && i < payments.size(); i++) {
       Payment payment = payments.get(i);
-      long part = Math.min(rest, payment.span.parts.of(payment.payer));
+      long most = Math.min(rest, payment.span.mayTakeOf(source));
+      long part = Math.min(most, payment.span.parts.of(payment.payer));
+      if (part == 0) {
+        continue;
+      }
       payment.span.giveBack(payment.payer, part);
       payment.span.draw(source, part);
       rest -= part;

@@ -87,12 +87,21 @@ public final class Restatement {
   public void restate(CounterKey period, long work, long refunded, List<Held> holds) {
     PeriodSpending spending = spendingOf(period);
     kept.put(spending, holds);
+    Map<Span, Usage> before = new HashMap<>();
+    spending.totals.holding.forEach(span -> before.put(span, span.holding()));
     for (Span span : spending.spans) {
       span.add(new Usage(0, -span.held(), -span.holds()));
     }
     for (Held hold : holds) {
       spending.spansOf(hold.keysSpan).getFirst().add(new Usage(0, hold.amount, hold.holds));
     }
+    before.forEach(
+        (span, holding) -> {
+          if (!holding.equals(span.holding())) {
+            // It cannot tell which of them are lost.
+            span.changeLate(LateUse::forgetHolds);
+          }
+        });
     // Refunds raise a limit only as far as the greatest amount.
     spending.refunded = Math.min(Math.min(work, refunded), Rules.MAX_AMOUNT - spending.totals.paid);
     addWork(period, work - spending.refunded - spending.totals.work);
@@ -116,7 +125,7 @@ public final class Restatement {
       if (state.isOpen(span)) {
         span.addPaid(Math.min(0, span.work() + (spending.soft ? 0 : span.held()) - span.paid()));
       } else if (span.unpaid() < 0) {
-        span.parts.last(-span.unpaid()).forEach(span::giveBack);
+        span.surplus(-span.unpaid(), true).forEach(span::giveBack);
         // Folding has dropped the sources of any rest.
         span.addPaid(Math.min(0, span.unpaid()));
       }

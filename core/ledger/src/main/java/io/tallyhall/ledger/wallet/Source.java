@@ -44,6 +44,10 @@ final class Source implements Comparable<Source> {
   long fromSpan;
 
   long untilSpan = LIVE;
+
+  /** The wallet's {@link WalletState#endings} once it had ended. */
+  long ending;
+
   long takenBack = NOT_TAKEN_BACK;
 
   /** Orders the sources by when they were found to pay nothing more; 0 until then. */
@@ -73,6 +77,10 @@ final class Source implements Comparable<Source> {
 
   boolean isLive() {
     return untilSpan == LIVE;
+  }
+
+  boolean hadEndedBy(long endings) {
+    return !isLive() && ending <= endings;
   }
 
   /** What it can still pay, before the open span is dealt. */

@@ -1,5 +1,8 @@
 package io.tallyhall.ledger.wallet;
 
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** The keys that one period admitted between two changes of its sources. */
 final class Span {
   final PeriodSpending period;
@@ -19,6 +22,12 @@ final class Span {
   /** For work and for holds. */
   private long paid;
 
+  /** Null while it would be empty. */
+  private @Nullable LateUse late;
+
+  /** Of a soft limit: what ended sources have pledged, and its late work may not take. */
+  private long keptForHolds;
+
   Span(PeriodSpending period, long number) {
     this.period = period;
     this.number = number;
@@ -36,6 +45,10 @@ final class Span {
     return holds;
   }
 
+  Usage holding() {
+    return new Usage(0, held, holds);
+  }
+
   long paid() {
     return paid;
   }
@@ -45,18 +58,47 @@ final class Span {
     work += change.work();
     held += change.held();
     holds += change.holds();
+    if (late != null && change.work() < 0) {
+      late.removeWork(-change.work());
+    }
+    noteChange();
+  }
+
+  @Nullable LateUse late() {
+    return late;
+  }
+
+  long lateBytes() {
+    return late == null ? 0 : late.footprintBytes();
+  }
+
+  void setLate(@Nullable LateUse use) {
+    period.totals.leaveOut(this);
+    late = use;
+    noteChange();
+  }
+
+  void changeLate(Consumer<LateUse> change) {
+    LateUse use = late == null ? new LateUse() : late;
+    change.accept(use);
+    setLate(use);
+  }
+
+  private void noteChange() {
+    late = late == null || late.isEmpty() ? null : late;
+    keptForHolds = late != null && period.soft ? endedBeyond(0, false, held).sum() : 0;
     period.totals.include(this);
   }
 
   void addPaid(long amount) {
     period.totals.leaveOut(this);
     paid += amount;
-    period.totals.include(this);
+    noteChange();
   }
 
   /** A hard limit pays for its holds first, and a soft one for its work. */
   long used() {
-    return period.soft ? Math.min(work, paid) : paid - held;
+    return period.soft ? Math.min(work, paid - keptForHolds) : paid - held;
   }
 
   long debt() {
@@ -66,6 +108,47 @@ final class Span {
   /** What its work and holds lack of being paid for; negative if they have too much. */
   long unpaid() {
     return work + PeriodSpending.bounded(held) - paid;
+  }
+
+  /** What it would give back if all its holds were released. */
+  Parts pledged() {
+    return surplus(paid - used(), false);
+  }
+
+  /** The parts to give back: what ended sources may not keep, and then the last sources. */
+  Parts surplus(long amount, boolean holdsStay) {
+    if (late == null) {
+      return parts.last(amount);
+    }
+    Parts ended = endedBeyond(0, holdsStay, amount);
+    return ended.plus(parts.minus(ended).last(amount - ended.sum()));
+  }
+
+  /** Up to {@code most} of what ended sources pay beyond all that had come before their ends. */
+  Parts endedBeyond(long refunded, boolean holdsStay, long most) {
+    Parts beyond = new Parts();
+    if (late != null) {
+      for (long ending : late.endings()) {
+        long early = work - Math.max(refunded, late.workSince(ending));
+        early += holdsStay ? Math.max(0, held - late.heldSince(ending)) : 0;
+        Parts ended = parts.only(it -> it.hadEndedBy(ending)).minus(beyond);
+        ended.last(Math.min(ended.sum() - early, most - beyond.sum())).forEach(beyond::add);
+      }
+    }
+    return beyond;
+  }
+
+  /** How much more that source may pay here in place of another. */
+  long mayTakeOf(Source source) {
+    long most = Long.MAX_VALUE;
+    if (late != null && !source.isLive()) {
+      for (long ending : late.endings().tailSet(source.ending)) {
+        long early = work - late.workSince(ending);
+        early += Math.clamp(held - late.heldSince(ending), 0, Math.max(0, paid - used()));
+        most = Math.min(most, early - parts.only(it -> it.hadEndedBy(ending)).sum());
+      }
+    }
+    return Math.max(0, most);
   }
 
   boolean isEmpty() {

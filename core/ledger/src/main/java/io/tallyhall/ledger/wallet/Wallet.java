@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class Wallet {
+  public static final long NO_HOLD = 0;
+
   private static final int WALLET_BYTES = 296;
   private static final int SOURCE_BYTES = 200;
   private static final int PERIOD_BYTES = 496;
@@ -121,7 +123,31 @@ public final class Wallet {
    * #room}. Calls on the open span may come as one sum, except while it {@link #needsEachCall}.
    */
   public void count(CounterKey period, long keysSpan, Usage change, long nextSpan) {
-    new Counting(state, nextSpan).count(spendingOf(period), keysSpan, change);
+    count(period, keysSpan, NO_HOLD, change, nextSpan);
+  }
+
+  /**
+   * The same for a hold's growth or end. No grant that has ended will then pay for more than the
+   * hold had at that time.
+   *
+   * @param hold tells it from the other holds of its span
+   */
+  public void count(CounterKey period, long keysSpan, long hold, Usage change, long nextSpan) {
+    new Counting(state, nextSpan).count(spendingOf(period), keysSpan, hold, change);
+  }
+
+  /** Whether it can no longer tell what has paid for that key, though its period still runs. */
+  public boolean hasFolded(CounterKey period, long keysSpan) {
+    return state
+        .findPeriod(period)
+        .filter(PeriodSpending::isRunning)
+        .filter(it -> keysSpan < state.foldedBelow || hasLostPayers(it.spansOf(keysSpan)))
+        .isPresent();
+  }
+
+  /** Cluster format 8 left no other sign of a fold. */
+  private boolean hasLostPayers(List<Span> spans) {
+    return spans.stream().anyMatch(span -> !state.isOpen(span) && span.paid() > span.parts.sum());
   }
 
   /** Gives back the room of work in that period, unless the period is over. */
@@ -137,8 +163,8 @@ public final class Wallet {
    *
    * @param oldestPeriodMs plain grants stay known if their period starts no earlier
    */
-  public void fold(long oldestKeysSpan, long oldestPeriodMs) {
-    new Folding(state).fold(oldestKeysSpan, oldestPeriodMs);
+  public void fold(long oldestKeysSpan, long oldestPeriodMs, boolean usesFormat9) {
+    new Folding(state, usesFormat9).fold(oldestKeysSpan, oldestPeriodMs);
   }
 
   public boolean keepsReceipts() {
@@ -159,7 +185,7 @@ public final class Wallet {
     state.periods.clear();
     state.sources.stream()
         .filter(source -> source.isCredit() && source.isLive())
-        .forEach(source -> source.untilSpan = state.spanNumber);
+        .forEach(state::end);
   }
 
   /** The last {@code nextSpan} that it has had a use for. */
@@ -221,7 +247,7 @@ public final class Wallet {
     long kept = 0;
     for (Span span : spending.totals.holding) {
       if (span.parts.hasAny(it -> !it.isLive())) {
-        kept += span.parts.last(span.paid() - span.used()).only(it -> !it.isLive()).sum();
+        kept += span.pledged().only(it -> !it.isLive()).sum();
       }
     }
     return new Statement(
@@ -318,7 +344,7 @@ public final class Wallet {
     for (PeriodSpending spending : state.periods) {
       bytes += PERIOD_BYTES + bytesOf(spending.reach);
       for (Span span : spending.spans) {
-        bytes += SPAN_BYTES + bytesOf(span.parts);
+        bytes += SPAN_BYTES + bytesOf(span.parts) + span.lateBytes();
       }
     }
     return bytes;

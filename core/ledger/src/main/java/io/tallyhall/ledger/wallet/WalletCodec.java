@@ -15,7 +15,11 @@ final class WalletCodec {
   /** Set in the stored serial number, so that a wallet of cluster format 7 keeps its bytes. */
   private static final long RECEIPTS_FOLLOW = 1L << 62;
 
+  /** Likewise for the fields of cluster format 9, which are left out while all are 0. */
+  private static final long HAS_FORMAT_9 = 1L << 61;
+
   private final Supplier<ByteReader> pieces;
+  private boolean hasFormat9;
   private final Map<Long, Source> bySerial = new HashMap<>();
 
   WalletCodec(Supplier<ByteReader> pieces) {
@@ -23,14 +27,17 @@ final class WalletCodec {
   }
 
   static void write(WalletState state, Supplier<ByteWriter> pieces) {
-    pieces
-        .get()
-        .varint(state.lastSerial | (state.nextReceipt == null ? 0 : RECEIPTS_FOLLOW))
-        .varint(state.spanNumber)
-        .varint(state.sources.size());
-    state.sources.forEach(source -> writeSource(source, pieces.get()));
+    boolean hasFormat9 = state.endings != 0 || state.foldedBelow != 0;
+    long flags =
+        (state.nextReceipt == null ? 0 : RECEIPTS_FOLLOW) | (hasFormat9 ? HAS_FORMAT_9 : 0);
+    ByteWriter out = pieces.get().varint(state.lastSerial | flags).varint(state.spanNumber);
+    if (hasFormat9) {
+      out.varint(state.endings).varint(state.foldedBelow);
+    }
+    out.varint(state.sources.size());
+    state.sources.forEach(source -> writeSource(source, hasFormat9, pieces.get()));
     pieces.get().varint(state.periods.size());
-    state.periods.forEach(period -> writePeriod(period, pieces));
+    state.periods.forEach(period -> writePeriod(period, hasFormat9, pieces));
     if (state.nextReceipt != null) {
       state.nextReceipt.write(pieces.get());
       state.periods.forEach(period -> period.receipt.write(pieces.get()));
@@ -41,8 +48,13 @@ final class WalletCodec {
     ByteReader in = pieces.get();
     WalletState state = new WalletState();
     long head = in.varint();
-    state.lastSerial = head & ~RECEIPTS_FOLLOW;
+    state.lastSerial = head & ~(RECEIPTS_FOLLOW | HAS_FORMAT_9);
     state.spanNumber = in.varint();
+    hasFormat9 = (head & HAS_FORMAT_9) != 0;
+    if (hasFormat9) {
+      state.endings = in.varint();
+      state.foldedBelow = in.varint();
+    }
     readEach(in, piece -> state.sources.add(readSource(piece)));
     state.sources.sort(null);
     readEach(pieces.get(), piece -> state.periods.add(readPeriod(piece)));
@@ -59,7 +71,7 @@ final class WalletCodec {
     }
   }
 
-  private static void writeSource(Source source, ByteWriter out) {
+  private static void writeSource(Source source, boolean hasFormat9, ByteWriter out) {
     out.varint(source.serial).u8(source.kind.ordinal()).string(source.key);
     out.varint(source.expiresAtMs).varint(source.grantedInMs).varint(source.family);
     out.varint(source.amount).varint(source.left).varint(source.fromSpan).varint(source.untilSpan);
@@ -70,6 +82,9 @@ final class WalletCodec {
         .varint(source.rolled)
         .varint(source.takenOver)
         .varint(source.idleSerial);
+    if (hasFormat9) {
+      out.varint(source.ending);
+    }
   }
 
   private Source readSource(ByteReader in) {
@@ -87,13 +102,15 @@ final class WalletCodec {
     source.rolled = in.varint();
     source.takenOver = in.varint();
     source.idleSerial = in.varint();
+    source.ending = hasFormat9 ? in.varint() : 0;
     if (bySerial.put(source.serial, source) != null) {
       throw new MalformedException("a wallet has two sources numbered " + source.serial);
     }
     return source;
   }
 
-  private static void writePeriod(PeriodSpending period, Supplier<ByteWriter> pieces) {
+  private static void writePeriod(
+      PeriodSpending period, boolean hasFormat9, Supplier<ByteWriter> pieces) {
     ByteWriter out = pieces.get();
     out.varint(period.key.limit())
         .varint(period.key.periodEndMs())
@@ -109,7 +126,7 @@ final class WalletCodec {
         .varint(period.awaitedBelow);
     writeParts(period.reach, out.bool(period.readsItsReach).varint(period.takenForHolds));
     out.varint(period.spans.size());
-    period.spans.forEach(span -> writeSpan(span, pieces.get()));
+    period.spans.forEach(span -> writeSpan(span, hasFormat9, pieces));
   }
 
   private PeriodSpending readPeriod(ByteReader in) {
@@ -129,9 +146,17 @@ final class WalletCodec {
     return period;
   }
 
-  private static void writeSpan(Span span, ByteWriter out) {
+  private static void writeSpan(Span span, boolean hasFormat9, Supplier<ByteWriter> pieces) {
+    ByteWriter out = pieces.get();
     out.varint(span.number).varint(span.work()).varint(span.held()).varint(span.holds());
     writeParts(span.parts, out.varint(span.paid()));
+    LateUse late = span.late();
+    if (hasFormat9) {
+      out.bool(late != null);
+    }
+    if (late != null) {
+      late.write(pieces);
+    }
   }
 
   private Span readSpan(PeriodSpending period, ByteReader in) {
@@ -139,6 +164,9 @@ final class WalletCodec {
     span.add(Usage.read(in));
     span.addPaid(in.varint());
     readInto(span.parts, in);
+    if (hasFormat9 && in.bool()) {
+      span.setLate(LateUse.read(pieces));
+    }
     return span;
   }
 

@@ -26,6 +26,12 @@ final class WalletState {
   long lastSerial;
   long spanNumber;
 
+  /** Counts the sources that end. It stays 0 until a {@link LateUse} needs their order. */
+  long endings;
+
+  /** What paid for a key with a lower number may have been folded away. From cluster format 9. */
+  long foldedBelow;
+
   /** For the next period that is current at its end; null until it keeps {@link Receipts}. */
   @Nullable Receipt nextReceipt;
 
@@ -36,6 +42,12 @@ final class WalletState {
     Source source = new Source(++lastSerial, kind, key, expiresAtMs);
     sources.add(-Collections.binarySearch(sources, source) - 1, source);
     return source;
+  }
+
+  /** Any span that could use it must be closed. */
+  void end(Source source) {
+    source.untilSpan = spanNumber;
+    source.ending = endings == 0 ? 0 : ++endings;
   }
 
   /** The new period shares no plain grants with another, and is not yet among {@link #periods}. */
@@ -184,8 +196,12 @@ final class WalletState {
 
   /** What the span's holds would give back to live sources if they were released. */
   Parts pledges(Span span) {
-    Parts paid = isOpen(span) ? openParts() : span.parts;
-    return paid.last(span.paid() - span.used()).only(Source::isLive);
+    return pledged(span).only(Source::isLive);
+  }
+
+  /** The same with those that have ended. */
+  Parts pledged(Span span) {
+    return isOpen(span) ? openParts().last(span.paid() - span.used()) : span.pledged();
   }
 
   Parts pledges() {

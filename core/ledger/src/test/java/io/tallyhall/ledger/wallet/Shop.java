@@ -114,13 +114,13 @@ final class Shop {
 
   void reserve(String key, long amount, long ttlMs) {
     holds.put(key, new Hold(here(), amount, nowMs + ttlMs, 0));
-    count(here(), Usage.ofHold(amount));
+    count(key, here(), Usage.ofHold(amount));
   }
 
   void grow(String key, long more) {
     Hold hold = hold(key);
     holds.put(key, new Hold(hold.place, hold.amount + more, hold.expiresAtMs, hold.reported));
-    count(hold.place, Usage.ofGrowth(more));
+    count(key, hold.place, Usage.ofGrowth(more));
   }
 
   void report(String key, long total) {
@@ -198,10 +198,11 @@ final class Shop {
 
   private void bill(String key, Place place, Usage change) {
     bills.computeIfAbsent(key, _ -> new ArrayList<>()).add(new Bill(place, change.work()));
-    count(place, change);
+    count(key, place, change);
   }
 
-  private void count(Place place, Usage change) {
-    place.till.count(place.period, place.span, change, nextSpan());
+  private void count(String key, Place place, Usage change) {
+    long hold = (long) key.hashCode() << 1 | 1;
+    place.till.count(place.period, place.span, hold, change, nextSpan());
   }
 }

@@ -64,7 +64,7 @@ final class Till {
     periods.add(terms);
   }
 
-  void count(CounterKey period, long keysSpan, Usage change, long nextSpan) {
+  void count(CounterKey period, long keysSpan, long hold, Usage change, long nextSpan) {
     work += change.work();
     boolean fits = periods.getLast().soft() || change.work() + change.held() <= view().room(period);
     if (habit == Habit.SUMS
@@ -73,7 +73,7 @@ final class Till {
         && !wallet.needsEachCall()) {
       untold = untold.plus(change);
     } else {
-      gathered().count(period, keysSpan, change, nextSpan);
+      gathered().count(period, keysSpan, hold, change, nextSpan);
     }
   }
 
@@ -85,7 +85,7 @@ final class Till {
         }
       }
       wallet.forgetFinalPeriods();
-      wallet.fold(oldestKeysSpan, Long.MAX_VALUE);
+      wallet.fold(oldestKeysSpan, Long.MAX_VALUE, true);
       wallet = wallet.copy();
     }
   }

@@ -49,6 +49,11 @@ final class RefundAttempt extends KeyAttempt {
           Status.TOO_OLD,
           "the workspace is being purged, so this refund's line item would not be kept; end the purge first, by putting the workspace again");
 
+  private static final Answer PAYERS_FORGOTTEN =
+      new Answer.Refused(
+          Status.TOO_OLD,
+          "this key was decided so long ago that the grants which paid for it are no longer known");
+
   private static final Answer TOO_MANY_REPORTS =
       new Answer.Refused(
           Status.INVALID,
@@ -246,7 +251,10 @@ final class RefundAttempt extends KeyAttempt {
     if (outcome instanceof Outcome.Judged(_, Verdict verdict) && verdict.equals(Verdict.AGAIN)) {
       tryAgainAlone(requireNonNull(account()));
     } else if (outcome instanceof Outcome.Judged(PendingClaim claim, Verdict verdict)) {
-      reached(requireNonNull(claim.stateAfter(verdict, limitSet())));
+      KeyState state = claim.stateAfter(verdict, limitSet());
+      applied(state == null ? Outcome.Plain.NOT_GROWN : state);
+    } else if (outcome == Outcome.Plain.NOT_GROWN) {
+      reply(PAYERS_FORGOTTEN);
     } else if (refusal == null) {
       super.applied(outcome);
     } else if (stillOwned()) {

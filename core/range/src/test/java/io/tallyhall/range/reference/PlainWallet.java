@@ -21,6 +21,10 @@ final class PlainWallet {
   private Source rollover = newBalance();
   private @Nullable Period current;
   private int spansMade;
+
+  /** How many grants have ended. */
+  int endings;
+
   private List<Source> untoldExpiries = new ArrayList<>();
 
   Span openSpan() {
@@ -236,6 +240,7 @@ final class PlainWallet {
         || periods.stream().anyMatch(it -> !it.isFinal && it.total(span -> span.part(grant)) > 0)) {
       closeSpan();
     }
+    grant.ending = ++endings;
   }
 
   private void takeBack(Source grant) {

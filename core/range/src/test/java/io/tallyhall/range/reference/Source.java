@@ -29,6 +29,10 @@ class Source {
   long free;
 
   int lastSpan = Integer.MAX_VALUE;
+
+  /** When it ended, by {@link PlainWallet#endings}. */
+  int ending = Integer.MAX_VALUE;
+
   boolean isExpired;
   boolean isTakenBack;
 

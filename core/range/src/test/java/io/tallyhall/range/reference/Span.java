@@ -1,6 +1,7 @@
 package io.tallyhall.range.reference;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,9 +9,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The keys that came between two changes of a wallet, and what each source pays for them. */
 final class Span implements Tally {
+  /** An amount that came once so many grants had ended. It is work if no job holds it. */
+  private record Arrival(int endings, long amount, @Nullable Job holder) {}
+
   final Period period;
   final int number;
   final Map<Job, Long> holds = new HashMap<>();
@@ -19,6 +26,9 @@ final class Span implements Tally {
 
   /** Less what was refunded within the period. */
   private long work;
+
+  /** Oldest first. Work that is refunded leaves the last of them. */
+  private final List<Arrival> arrivals = new ArrayList<>();
 
   private final Set<Source> drewOn = new HashSet<>();
 
@@ -41,6 +51,7 @@ final class Span implements Tally {
   @Override
   public void hold(Job job, long more) {
     holds.merge(job, more, Long::sum);
+    arrivals.add(new Arrival(wallet.endings, more, job));
     if (!isOpen()) {
       draw(more);
     }
@@ -53,7 +64,19 @@ final class Span implements Tally {
     holds.remove(job);
     work += amount;
     period.billed += amount;
-    period.passOn(shed(limit().terms.soft() ? -debt() : unused), this);
+    long rest = amount;
+    for (int i = 0; i < arrivals.size(); i++) {
+      Arrival held = arrivals.get(i);
+      if (job.equals(held.holder)) {
+        arrivals.set(i, new Arrival(held.endings, Math.min(rest, held.amount), null));
+        rest -= arrivals.get(i).amount;
+      }
+    }
+    arrivals.add(new Arrival(wallet.endings, rest, null));
+    long surplus = limit().terms.soft() ? Math.max(-debt(), sum(unearned(_ -> true))) : unused;
+    Map<Source, Long> freed = toGiveBack(surplus, _ -> true, lastSourceFirst());
+    freed.forEach(this::giveBack);
+    period.passOn(freed, this);
     wallet.balance();
   }
 
@@ -65,19 +88,96 @@ final class Span implements Tally {
     }
     List<Source> order = lastSourceFirst();
     order.sort(Comparator.comparing(source -> source.isTakenBack));
-    Map<Source, Long> freed = lastParts(amount - overage(), order);
+    long paid = amount - overage();
+    List<Arrival> before = List.copyOf(arrivals);
+    removeWork(amount);
+    Map<Source, Long> freed = toGiveBack(paid, _ -> true, order);
+    Collections.copy(arrivals, before);
     for (Source source : freed.keySet()) {
       if (!isOpen() && source.kind != Source.Kind.SIZE && !source.isTakenBack) {
         wallet.keepFree(source.isExpired ? period.refundedRoom : source);
       }
     }
     work -= amount;
+    removeWork(amount);
     freed.forEach(
         (source, part) -> {
           giveBack(source, part);
           period.giveBack(period.refundedRoom, source.isExpired && !source.isTakenBack ? part : 0);
         });
     wallet.balance();
+  }
+
+  private void removeWork(long amount) {
+    long rest = amount;
+    for (int i = arrivals.size() - 1; i >= 0; i--) {
+      Arrival done = arrivals.get(i);
+      if (done.holder == null) {
+        arrivals.set(i, new Arrival(done.endings, Math.max(0, done.amount - rest), null));
+        rest = Math.max(0, rest - done.amount);
+      }
+    }
+  }
+
+  /** How much of those arrivals came while that grant was live. */
+  private long cameBefore(Source ended, Predicate<Arrival> counts) {
+    return arrivals.stream()
+        .filter(it -> it.endings < ended.ending && counts.test(it))
+        .mapToLong(Arrival::amount)
+        .sum();
+  }
+
+  /** What that grant and those which ended before it pay here. */
+  private Map<Source, Long> partsThrough(Source ended) {
+    Map<Source, Long> some = new HashMap<>(parts);
+    some.keySet().removeIf(it -> it.ending > ended.ending);
+    return some;
+  }
+
+  private List<Source> ended() {
+    return parts.keySet().stream()
+        .filter(it -> !it.isLive())
+        .sorted(Comparator.comparingInt(it -> it.ending))
+        .toList();
+  }
+
+  /** What ended grants have here beyond those arrivals that came while they were live. */
+  private Map<Source, Long> unearned(Predicate<Arrival> counts) {
+    Map<Source, Long> unearned = new LinkedHashMap<>();
+    for (Source ended : ended()) {
+      if (arrivals.stream().anyMatch(it -> it.endings >= ended.ending && it.amount > 0)) {
+        Map<Source, Long> through = partsThrough(ended);
+        long goal = sum(through) - cameBefore(ended, counts);
+        fill(unearned, goal, lastSourceFirst().stream().filter(through::containsKey).toList());
+      }
+    }
+    return unearned;
+  }
+
+  private Map<Source, Long> toGiveBack(long amount, Predicate<Arrival> counts, List<Source> order) {
+    Map<Source, Long> freed = new LinkedHashMap<>();
+    unearned(counts)
+        .forEach((source, part) -> freed.put(source, Math.clamp(amount - sum(freed), 0, part)));
+    fill(freed, amount, order);
+    freed.values().removeIf(part -> part == 0);
+    return freed;
+  }
+
+  /** How much more an ended grant may pay here, so that no work is left unpaid. */
+  private long roomFor(Source grant) {
+    long most = Long.MAX_VALUE;
+    for (Source ended : Stream.concat(Stream.of(grant), ended().stream()).toList()) {
+      if (!grant.isLive() && ended.ending >= grant.ending) {
+        long held = Math.min(cameBefore(ended, it -> it.holder != null), pledges());
+        long early = cameBefore(ended, it -> it.holder == null) + held;
+        most = Math.min(most, early - sum(partsThrough(ended)));
+      }
+    }
+    return most;
+  }
+
+  private long pledges() {
+    return held() - (debt() - overage());
   }
 
   boolean isOpen() {
@@ -95,7 +195,9 @@ final class Span implements Tally {
 
   /** A hard limit's holds are paid before its work, and a soft limit's after it. */
   long overage() {
-    return limit().terms.soft() ? Math.max(0, debt() - held()) : debt();
+    return limit().terms.soft()
+        ? Math.max(0, debt() - held() + sum(unearned(it -> it.holder == null)))
+        : debt();
   }
 
   long part(Source source) {
@@ -104,11 +206,10 @@ final class Span implements Tally {
 
   /** Work has the first sources, and holds the last. */
   long pledged(Source source) {
-    long pledges = held() - (debt() - overage());
-    for (Source other : parts.keySet()) {
-      pledges -= source.paysBefore(other) ? part(other) : 0;
-    }
-    return Math.clamp(pledges, 0, part(source));
+    return holds.isEmpty()
+        ? 0
+        : toGiveBack(pledges(), it -> it.holder == null, lastSourceFirst())
+            .getOrDefault(source, 0L);
   }
 
   /** Takes as much of that amount as its period can reach. */
@@ -125,7 +226,9 @@ final class Span implements Tally {
   }
 
   long giveAllBack() {
-    return sum(shed(Long.MAX_VALUE));
+    long all = sum(parts);
+    Map.copyOf(parts).forEach(this::giveBack);
+    return all;
   }
 
   /** The earlier source takes over up to that much of a live one's part. Returns how much. */
@@ -134,7 +237,7 @@ final class Span implements Tally {
         (earlier.firstSpan <= number || drewOn.contains(earlier)) && number <= earlier.lastSpan;
     long amount =
         couldHaveUsed && later.isLive() && earlier.paysBefore(later)
-            ? Math.clamp(most, 0, part(later))
+            ? Math.clamp(Math.min(most, roomFor(earlier)), 0, part(later))
             : 0;
     if (amount > 0) {
       giveBack(later, amount);
@@ -155,21 +258,14 @@ final class Span implements Tally {
     return sources;
   }
 
-  private Map<Source, Long> shed(long surplus) {
-    Map<Source, Long> freed = lastParts(surplus, lastSourceFirst());
-    freed.forEach(this::giveBack);
-    return freed;
-  }
-
-  private Map<Source, Long> lastParts(long surplus, List<Source> order) {
-    Map<Source, Long> freed = new LinkedHashMap<>();
+  /** Adds parts in that order, until they come to the goal. */
+  private void fill(Map<Source, Long> chosen, long goal, List<Source> order) {
     for (Source source : order) {
-      long amount = Math.min(surplus - sum(freed), part(source));
+      long amount = Math.min(goal - sum(chosen), part(source) - chosen.getOrDefault(source, 0L));
       if (amount > 0) {
-        freed.put(source, amount);
+        chosen.merge(source, amount, Long::sum);
       }
     }
-    return freed;
   }
 
   private static long sum(Map<?, Long> amounts) {
