@@ -52,9 +52,7 @@ Running each kind of workspace at two sizes found two more cases, which nobody h
 
 ## What remains
 
-`BoundedEntriesTest` has a test that is expected to fail for each of the first two.
+Since 0.9.0 a call [no longer visits every grant](indexed-wallet.md).
 
-- One call still visits every grant, so ending a hold on each of 4,000 grants takes 8 s in all, and 40 times as long as with 400. Running sums and an index of payments would end that. Each would be one more thing that must agree with format 7 to the byte.
-- One release can be quadratic by itself, if it frees credit that has ended, beside thousands of later top-ups. That takes a hold on hundreds of such credits, or top-ups that paid for earlier overage. With 400 of those it takes about a million steps.
 - One call's work is bounded only by the workspace's share of the heap. A new anchor beside 800 replaced limits takes 4 million steps.
 - The simulation's workspaces are too small to spend an allowance, so some seeds [shrink it](checks-of-0.8-ledger.md).

@@ -11,7 +11,7 @@ Models that tested 0.6.0 found 17 faults of this kind and of credit that moves b
 
 The package `io.tallyhall.ledger.wallet` defines its terms in `package-info.java`, and `Wallet` lists its caller's duties.
 
-1. **Spending is stored in spans** (`Books`). Sources pay in this order: the size, refunded room, plain grants by age, and credit by expiry. The open span is only a total. A grant, take-back, expiry, cut, replacement or period's end closes it, and stores each source's part. A raise closes nothing, and neither does a cut that stays above what the size has paid.
+1. **Spending is stored in spans** (`Books`). Sources pay in this order: the size, refunded room, plain grants by age, and credit by expiry. The open span is only a total. A grant, take-back, expiry, cut, replacement or period's end closes it, and stores each source's part. A raise closes nothing, and neither does a cut that stays above what the size has paid, or from format 9 [an expiry while the size pays for all of it](bugs/reserve-passes-an-expiry.md).
 2. **Room returns to the span of its work**, last source first (`Counting`). Free size takes over what live grants have paid, and so does a grant that a hold frees (`Relief`). A grant that a refund frees stays free, so that a chargeback finds it.
 3. **An ended period reaches only what it left** (`Tab.reach`, `Settlement`). With a debt that could call some of that back, it turns final only after the holds that were open when its own last one ended.
 4. **Events apply in the order of their instants.** At one instant, holds end first, then credit, then periods, and then a waiting change. The caller sees to this.
@@ -55,7 +55,7 @@ Format 6 does not tell expired credit from taken-back credit, so both count as e
 - `WalletConversionTest` raises the format of a split or unsplit workspace after up to 60 random calls, and compares every row and balance. It has no deletion or new anchor. `testing/upgrade/credit.py` upgrades real nodes under load.
 - `WalletStoriesTest` tells the faults' stories on ranges. `WalletRacesTest` lets everything race while mail is lost, and 2,000 seeds pass. `AgainstReferenceTest` compares the ledger with another model's reference.
 - The Python model was given the changes above, and compared on every row and balance after every step of 9,000 histories. One differed, because the model passed over a replaced period's end. It agrees once the model stops there, but the rerun of all 9,000 did not finish. The model has no growing holds and no limits that come back. One model wrote both the wallet and those changes, so this is no independent check of them.
-- The constants of `footprintBytes` are estimates, and no speed was measured. Each event walks all sources and spans, so a plain charge must never call the wallet.
+- The constants of `footprintBytes` are estimates, and no speed was measured. An event [visits few sources and spans](indexed-wallet.md), but a plain charge must still never call the wallet.
 
 ## Choices in the ledger
 

@@ -25,3 +25,7 @@ A second model tried to let such a hold grow on its live limits alone. Its work 
 
 **A third case, mended in 0.9.0.** A model found that a new anchor stopped every open stream, since it replaces the limits and the new ones had admitted no hold. From format 9 a hold grows if each live limit either admitted it or goes on from one that did (`Rulebook.standsFor`). The two share one size, so the growth comes off both. A hold on a soft limit that has turned hard still does not grow, because nothing would bound it.
 The tests are `WalletStoriesTest.aHoldGrowsAfterANewAnchorIntoWhatTheNewLimitHasLeft`, its twin in `SubjectsAcrossChangesTest`, the reference, and `upgrade-stops-a-stream-that-fits.py`.
+
+**A fourth, also mended in 0.9.0.** After an upgrade with a new anchor, a hold could grow only into what the old limit had left. From format 9 a growth first lets the replaced period reach all that its successor has left, so that its row's `limit` rises. A period with overage gets no such room, since its bill would then depend on a growth. Subjects' counters already went by the successor. The test is `WalletStoriesTest.aHoldGrowsAfterAnUpgradeBeyondWhatTheOldLimitHad`.
+
+**Still open.** A deleted limit, a limit that was put on the meter later, and a soft limit that has turned hard. All need a hold with a size for each limit, which its record, refunds and restores would have to follow. `ReportTest` has two tests that are expected to fail. A suspended workspace denies a reserve that fits, so it is right to refuse a growth too.

@@ -5,6 +5,7 @@ import static io.tallyhall.range.Rig.START_MS;
 import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
@@ -27,7 +28,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Other workspaces wait while an entry applies, so what one workspace holds must not lengthen it.
@@ -136,7 +136,6 @@ class BoundedEntriesTest {
   }
 
   @Test
-  @ExpectedToFail("Each top-up that it frees relieves the next, and each visits all later spans")
   void soDoesItIfLaterTopUpsHavePaidForEarlierOverage() {
     Steps.counting(
         () ->
@@ -185,7 +184,6 @@ class BoundedEntriesTest {
   }
 
   @Test
-  @ExpectedToFail("Each end visits every grant, so only the work of one entry has a bound")
   void theirSumGrowsAsTheGrantsDo() {
     Steps.counting(
         () ->
@@ -244,20 +242,75 @@ class BoundedEntriesTest {
         });
   }
 
-  @Test
-  void aLifetimeLimitKeepsEverySpentTopUpAndRefusesMoreAtItsShareOfTheHeap() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLifetimeLimitIsToppedUpForEverAndARaiseStillGivesAllBack(boolean plain) {
     Rig rig = new Rig();
     rig.ask(put(LIFETIME, 0));
-    spendTopUps(rig, 0, 2_100);
-    rig.skipTo(rig.millis() + 3 * DAY_MS);
-    spendTopUps(rig, 2_100, 2);
-    assertThat(home(rig).footprint().grants()).isEqualTo(2_102);
+    int topUps = 12_000;
+    long most = 0;
+    for (int i = 0; i < topUps; i++) {
+      Request grant = new Request.Grant(SHOP, "tokens", "g" + i, 100, plain ? null : Answer.NEVER);
+      assertThat(rig.ask(grant).status()).isEqualTo(Status.GRANTED);
+      assertThat(rig.charge("k" + i, 100).status()).isEqualTo(Status.ALLOWED);
+      most = Math.max(most, home(rig).footprint().grants());
+      if (i % 100 == 0) {
+        rig.skipTo(rig.millis() + DAY_MS);
+      }
+    }
+    assertThat(most).isLessThan(1_500);
+    assertThat(home(rig).wallets().having("tokens", "g" + (topUps - 1_000))).isPresent();
 
-    rig.budgetBytes = rig.usedBytes();
-    assertThat(rig.ask(new Request.Grant(SHOP, "tokens", "new", 100, Answer.NEVER)).status())
-        .isEqualTo(Status.BUSY);
-    assertThat(rig.usage().remaining()).isZero();
+    rig.ask(put(LIFETIME, 100L * topUps));
+    var listed = (Answer.Balances) rig.ask(new Request.ListGrants(SHOP, "tokens"));
+    assertThat(listed.grants().stream().mapToLong(Answer.Balance::left).sum())
+        .isEqualTo(100L * topUps)
+        .isEqualTo(rig.usage().remaining());
     rig.assertSound();
+  }
+
+  @Test
+  void aGrantThatFindsNoMemoryHasTheSpentOnesSummedUp() {
+    Rig rig = new Rig();
+    rig.ask(put(LIFETIME, 0));
+    spendTopUps(rig, 0, 6_000);
+    rig.skipTo(rig.millis() + 3 * DAY_MS);
+    rig.budgetBytes = rig.usedBytes();
+    Request grant = new Request.Grant(SHOP, "tokens", "new", 100, Answer.NEVER);
+    assertThat(rig.ask(grant).status()).isEqualTo(Status.BUSY);
+    rig.pass(100);
+    assertThat(rig.ask(grant).status()).isEqualTo(Status.GRANTED);
+    assertThat(rig.usage().remaining()).isEqualTo(100);
+    rig.assertSound();
+  }
+
+  @Test
+  void aPrepaidCustomersCallsCostAboutTheSameAtTenTimesTheTopUps() {
+    Steps.counting(
+        () -> assertThat(stepsOfCallsAfter(2_000)).isLessThan(5 * stepsOfCallsAfter(200) / 4));
+  }
+
+  /** Enough of them to include the folds. */
+  private static long stepsOfCallsAfter(int topUps) {
+    Rig rig = new Rig();
+    rig.ask(put(LIFETIME, 0));
+    spendTopUps(rig, 0, topUps);
+    return Steps.of(
+        () -> {
+          for (int i = 0; i < 100; i++) {
+            rig.ask(new Request.Grant(SHOP, "tokens", "promo" + i, 10, START_MS + DAY_MS));
+            rig.reserve("h" + i, 10, 60_000);
+            topUp(rig, "more" + i, 100);
+            rig.charge("c" + i, 50);
+            rig.ask(new Request.ListGrants(SHOP, "tokens"));
+            rig.ask(Decide.commit(SHOP, "h" + i, tokens(5)));
+            rig.ask(Decide.refund(SHOP, "c" + i, Amounts.NONE));
+            rig.ask(Decide.record(SHOP, "r" + i, tokens(105)));
+            rig.ask(new Request.TakeBack(SHOP, "tokens", "promo" + i));
+            rig.ask(Request.ReadUsage.lookingAhead(SHOP));
+          }
+          assertThat(rig.usage().used()).isEqualTo(100L * topUps + 100 * 160);
+        });
   }
 
   /** Four times as many may cost a little over four times as much. */

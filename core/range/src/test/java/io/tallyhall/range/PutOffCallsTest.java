@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(ints = {1, 3})
 class PutOffCallsTest {
-  private static final int HOLDS = 400;
+  private static final int HOLDS = 800;
   private static final long TTL_MS = 60_000;
 
   private final Rig rig = Rig.withLimit(0, 1);

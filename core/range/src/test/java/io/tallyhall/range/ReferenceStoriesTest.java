@@ -19,6 +19,33 @@ class ReferenceStoriesTest {
   }
 
   @Test
+  void aReserveThatPassesAnExpiryPledgesWhatItWouldHaveAfterIt() {
+    assertAgrees(
+        """
+        change to plan [tokens 790 for life]
+        SPLIT
+        grant g2 270 expires 00:20
+        wait until 00:20, HOME_AWAY
+        EARLY
+        reserve k9 250 until 00:40
+        record k10 580
+        grant g5 340 expires 01:40
+        """);
+    assertAgrees(
+        """
+        change to plan [tokens 700/1h]
+        SPLIT
+        grant g1 100 expires 03:50
+        put tokens 400/1h rollover 900
+        change to anchor 22:40
+        wait until 04:00, DOWN
+        EARLY
+        reserve k7 400 until 07:00
+        charge k8 100
+        """);
+  }
+
+  @Test
   void aSplitWorkspacesHoldsEndInOrderAfterAnOutage() {
     assertAgrees(
         """

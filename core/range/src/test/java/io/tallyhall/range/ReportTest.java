@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReportTest {
   private Rig rig;
@@ -343,6 +344,27 @@ class ReportTest {
         .extracting(LimitUsage::name, LimitUsage::used)
         .containsExactly(tuple("daily", 100L), tuple("tokens", 100L));
     assertThat(rig.reserve("next", 500, 60_000).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
+  @ExpectedToFail("A hold has one size on all its limits, and a deleted one's cap cannot rise")
+  void aHoldGrowsBeyondADeletedLimitIfTheLiveOnesHaveRoom() {
+    rig = Rig.withLimit(1_000, 1);
+    rig.ask(
+        new Request.PutLimit(SHOP, "cap", LimitSpec.of("tokens", PeriodKind.DAY), 100, null, 0));
+    key = "stream";
+    rig.reserve(key, 10, 60_000);
+    rig.ask(new Request.DeleteLimit(SHOP, "cap", null, 0));
+    assertThat(grow(101)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("A hold counts only on the limits that admitted it")
+  void aHoldGrowsOnAMeterThatGotAnotherLimitWithRoom() {
+    reserve(1_000, 1, 10, 60_000);
+    rig.ask(
+        new Request.PutLimit(SHOP, "cap", LimitSpec.of("tokens", PeriodKind.DAY), 100, null, 0));
+    assertThat(grow(20)).isTrue();
   }
 
   private Boolean grow(long size) {

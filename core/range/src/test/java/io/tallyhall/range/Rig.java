@@ -194,8 +194,8 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   long forgottenThroughMs;
 
   /** A longer one stands for a raise, after which no more is remembered yet. */
-
   boolean slowDisk;
+
   boolean aboutToLead;
   long deadlineNanos = Long.MAX_VALUE;
   boolean timeAgreed = true;
@@ -623,7 +623,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
   @Override
   public long remembersSinceMs(long nowMs) {
-    return nowMs - retentionMs;
+    return nowMs - Math.max(retentionMs, Rules.MAX_TTL_MS);
   }
 
   @Override

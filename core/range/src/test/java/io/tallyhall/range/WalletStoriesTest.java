@@ -404,6 +404,21 @@ class WalletStoriesTest {
     assertLeft(Map.of(), 0);
   }
 
+  @Test
+  void aHoldGrowsAfterAnUpgradeBeyondWhatTheOldLimitHad() {
+    put(HOURLY, 100);
+    String key = reserve(100);
+    PlansTest.put(rig, EDIT.anchoredAt(new WorkspaceEdit.Anchor(START_MS - 60_000, "UTC")));
+    put(HOURLY.withCalendar("UTC", START_MS - 60_000), 1_000);
+    grant("paid", 50, Answer.NEVER);
+    Decide report = Decide.report(SHOP, key, tokens(1), HOUR_MS);
+    assertThat(List.of(1_051L, 1_020L))
+        .map(size -> ((Answer.Reported) decided(rig, report.growingTo(tokens(size)))).grown())
+        .containsExactly(false, true);
+    commit(key, 1_020);
+    assertLeft(Map.of("paid", 30L), 30);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void expiredCreditPaysForNoLaterGrowthOrExcess(boolean soft, boolean grows) {

@@ -124,9 +124,9 @@ public final class WalletKeeper {
     return wallet.outlook().plainGrantsOfCurrentPeriod();
   }
 
-  public long unspentCredits() {
+  public boolean hasUnspentCredits(int count) {
     requireCount();
-    return wallet.balances().stream().filter(it -> it.grant().expiresAtMs() != null).count();
+    return wallet.hasUnspentCredits(count);
   }
 
   public boolean keeps(Wallet other) {
@@ -151,10 +151,10 @@ public final class WalletKeeper {
   }
 
   /** Sums up the spans of keys from before that instant. */
-  public void fold(long oldestKeyMs, boolean usesFormat9) {
+  public void fold(long oldestKeyMs) {
     Limit live = heir();
     List<Period> stored = live == null ? List.of() : home.periods(live.id()).periods();
-    wallet.fold(oldestKeyMs, stored.isEmpty() ? 0 : stored.getFirst().startMs(), usesFormat9);
+    wallet.fold(oldestKeyMs, stored.isEmpty() ? 0 : stored.getFirst().startMs());
   }
 
   /**

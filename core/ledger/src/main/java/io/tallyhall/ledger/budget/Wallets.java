@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,12 +71,21 @@ public record Wallets(Account account) {
     return soonestMs;
   }
 
-  /** About how many things one call or change visits, since it measures the whole account. */
+  /** About how many things one change visits, since it measures the whole account. */
   public long weight() {
+    return weight(Outlook::weight);
+  }
+
+  /** The same for the call of a key, from cluster format 9. */
+  public long callWeight() {
+    return weight(Outlook::callWeight);
+  }
+
+  private long weight(ToLongFunction<Outlook> ofOne) {
     long weight =
         LIMIT_WEIGHT * (account.limitSet().limits().size() + account.alerts().watches().size());
     for (WalletSchedule schedule : account.schedules.all) {
-      weight += schedule.wallet.outlook().weight();
+      weight += ofOne.applyAsLong(schedule.wallet.outlook());
     }
     return weight;
   }
@@ -108,6 +118,20 @@ public record Wallets(Account account) {
         .forEach(schedule -> schedule.wallet.beginReceipts(schedule.reachedMs));
   }
 
+  public boolean predateFormat9() {
+    return account.schedules.stream().anyMatch(schedule -> !schedule.wallet.usesFormat9());
+  }
+
+  /** The account must be ready to be changed. */
+  public void beginFormat9() {
+    account.schedules.stream().forEach(schedule -> schedule.wallet.beginFormat9());
+  }
+
+  public boolean areWorthFolding() {
+    return account.schedules.stream()
+        .anyMatch(schedule -> schedule.isOpen() && schedule.wallet.outlook().isWorthFolding());
+  }
+
   /** Whether one is waiting to be opened. */
   public boolean areOpening() {
     return account.schedules.stream().anyMatch(WalletSchedule::isCounting);
@@ -133,14 +157,16 @@ public record Wallets(Account account) {
   }
 
   /** What can be paid for on that route. */
-  public long free(WalletRoute route, int limit, Allotment own) {
+  public long free(WalletRoute route, Use use, int limit, Allotment own) {
     Tally.Stage stage = own.peekTally().stage;
     if (route == WalletRoute.WITHIN_SIZE && stage != Tally.Stage.ABSENT) {
       return Math.max(0, own.free() - wallet(limit).outlook().granted());
     }
-    return route == WalletRoute.BY_WALLET && stage == Tally.Stage.CLOSED
-        ? wallet(limit).room(keyOf(limit, own))
-        : own.free();
+    if (route != WalletRoute.BY_WALLET || stage != Tally.Stage.CLOSED) {
+      return own.free();
+    }
+    CounterKey period = keyOf(limit, own);
+    return use == Use.GROW ? wallet(limit).roomToGrow(period) : wallet(limit).room(period);
   }
 
   /** The list of grants, if the limit's current period has that much work over all holders. */

@@ -63,7 +63,7 @@ public final class ClaimJudge {
       }
       WalletRoute route = needs.route(account, i, nowMs);
       if (route != WalletRoute.BY_BUDGET) {
-        free = account.wallets().free(route, needs.limit(i), own);
+        free = account.wallets().free(route, needs.use(), needs.limit(i), own);
         room = roomOn(route, account, room, room <= own.free() ? free : Long.MAX_VALUE);
         waits |= route.waits();
       }

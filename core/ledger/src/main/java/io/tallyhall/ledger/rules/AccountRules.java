@@ -57,10 +57,16 @@ final class AccountRules {
       // Only such a command ends credit or a period, or folds a span.
       accounts.edit(before).wallets().beginReceipts();
     }
+    if (before != null && isAChange(command)) {
+      bringWalletsToFormat9(before);
+    }
     int forgotten = before == null ? 0 : before.limitSet().forgottenLimits();
     Outcome outcome = applyHere(command);
     Account account = accounts.find(command.home(), command.workspace());
     if (account != null) {
+      if (isAChange(command)) {
+        bringWalletsToFormat9(account);
+      }
       if (changesOneBudget(command, account)) {
         accounts.noteInstants(account);
       } else {
@@ -87,6 +93,12 @@ final class AccountRules {
       case AlertCommand.Forget _ -> !ledger.usesFormat9();
       default -> true;
     };
+  }
+
+  private void bringWalletsToFormat9(Account account) {
+    if (ledger.usesFormat9() && account.wallets().predateFormat9()) {
+      accounts.edit(account).wallets().beginFormat9();
+    }
   }
 
   private static boolean isAChange(Command.OnAccount command) {

@@ -200,9 +200,9 @@ public class LimitChanges {
       return invalid("expires_at must lie in the future");
     } else if (grant.expiresAtMs() != null
         && (keeper == null
-                ? pool.credits().entries().stream().filter(credit -> credit.share() > 0).count()
-                : keeper.unspentCredits())
-            >= Credits.MAX_ENTRIES) {
+            ? pool.credits().entries().stream().filter(credit -> credit.share() > 0).count()
+                >= Credits.MAX_ENTRIES
+            : keeper.hasUnspentCredits(Credits.MAX_ENTRIES))) {
       return invalid(
           "key: a limit may have " + Credits.MAX_ENTRIES + " grants with expires_at at once");
     }

@@ -7,6 +7,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.budget.WalletKeeper;
 import io.tallyhall.ledger.budget.WalletRoute;
+import io.tallyhall.ledger.budget.Wallets;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.state.LedgerState;
@@ -110,7 +111,10 @@ record WalletCalls(LedgerState ledger, Account account) {
   }
 
   private void charge() {
-    ledger.callAllowance().charge(account, account.wallets().weight());
+    Wallets wallets = account.wallets();
+    ledger
+        .callAllowance()
+        .charge(account, ledger.usesFormat9() ? wallets.callWeight() : wallets.weight());
   }
 
   private @Nullable WalletKeeper keeperOf(int limit) {

@@ -42,8 +42,7 @@ public record WalletChanges(LedgerState ledger, Account home) {
           counted
               .rounds()
               .forEach(it -> opener().noteCount(it.budget(), it.round(), counted.latestMs()));
-      case WalletCommand.Fold fold ->
-          keepers().forEach(keeper -> keeper.fold(fold.oldestKeyMs(), ledger.usesFormat9()));
+      case WalletCommand.Fold fold -> keepers().forEach(keeper -> keeper.fold(fold.oldestKeyMs()));
     }
     return Outcome.Plain.DONE;
   }

@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.stream.Stream;
 
 /** Adds work and holds to their spans, and takes refunds and unused holds off them. */
 record Counting(WalletState state, long nextSpan) {
@@ -29,7 +28,7 @@ record Counting(WalletState state, long nextSpan) {
     }
     long returned = state.isOpen(span) ? 0 : Math.clamp(-change.held(), 0, period.takenForHolds);
     period.takenForHolds -= returned;
-    period.size.left += returned;
+    period.size.addLeft(returned);
     long unused =
         period.soft
             ? Math.max(-span.unpaid(), span.endedBeyond(0, true, span.paid()).sum())
@@ -61,6 +60,7 @@ record Counting(WalletState state, long nextSpan) {
       late.end(hold, -change.held(), change.work());
     }
     if (isLate && more > 0) {
+      state.usesFormat9 = true;
       state.endings = Math.max(1, state.endings);
       if (change.holds() < 0) {
         late.addWork(state.endings, more);
@@ -78,12 +78,13 @@ record Counting(WalletState state, long nextSpan) {
     if (period.soft && state.isOpen(span)) {
       return;
     }
+    state.lentForGrowth(period).forEach(period::noteSpare);
     new Settlement(state).callBackSize(period, amount);
     Parts room = state.room(period, amount);
     if (!period.soft && room.sum() < amount) {
       throw new AssertionError("holding %d of %d in %s".formatted(amount, room.sum(), period.key));
     }
-    state.pay(List.of(span), _ -> amount, room);
+    state.pay(span, amount, room);
   }
 
   private void release(Span span, long amount) {
@@ -93,24 +94,37 @@ record Counting(WalletState state, long nextSpan) {
     }
     Parts freed = span.surplus(amount, true);
     freed.forEach(span::giveBack);
-    List<Span> all = span.period.spans;
-    List<Span> later = all.subList(all.indexOf(span) + 1, all.size());
     Map<Source, Long> leftBefore = new LinkedHashMap<>();
-    freed.only(Source::isTakenBack).forEach((it, part) -> leftBefore.put(it, it.left - part));
-    Relief.applyAll(freed.only(source -> !source.isSize()), later);
-    leftBefore.forEach((grant, before) -> grant.takenBack += grant.left - before);
+    freed.only(Source::isTakenBack).forEach((it, part) -> leftBefore.put(it, it.left() - part));
+    freed
+        .only(source -> !source.isSize())
+        .forEach((grant, part) -> Relief.apply(grant, part, span.period, span.slot + 1));
+    leftBefore.forEach((grant, before) -> grant.takenBack += grant.left() - before);
   }
 
   void refund(PeriodSpending period, long keysSpan, long amount) {
+    List<Span> own = period.spansOf(keysSpan);
+    int spansBefore = period.spans.size();
+    long rest = refund(own, amount);
+    if (rest > 0) {
+      // A restore may have counted a key's work in a span beside its own.
+      refund(
+          period.spans.subList(0, spansBefore).reversed().stream()
+              .filter(span -> !own.contains(span))
+              .toList(),
+          rest);
+    }
+    new Settlement(state).run();
+  }
+
+  /** Returns what they do not have. */
+  private long refund(List<Span> spans, long amount) {
     long rest = amount;
-    // A restore may have counted a key's work in a span beside its own.
-    for (Span span :
-        Stream.concat(period.spansOf(keysSpan).stream(), period.spans.reversed().stream())
-            .distinct()
-            .toList()) {
+    for (Span span : spans) {
       if (rest == 0) {
         break;
       }
+      PeriodSpending period = span.period;
       long ofDebt = Math.min(rest, span.debt());
       long ofUsed = Math.min(rest - ofDebt, span.used());
       long refunded = Math.min(ofDebt, period.headroom()) + ofUsed;
@@ -124,7 +138,7 @@ record Counting(WalletState state, long nextSpan) {
       period.refunded += refunded;
       rest -= ofDebt + ofUsed;
     }
-    new Settlement(state).run();
+    return rest;
   }
 
   private void refundClosed(Span span, long amount, long work) {

@@ -1,10 +1,7 @@
 package io.tallyhall.ledger.wallet;
 
 import io.tallyhall.api.Answer;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
 
 /** Ends grants and periods. What an ended grant has paid or pledged stays as it is. */
 record Endings(WalletState state, long nextSpan) {
@@ -12,7 +9,7 @@ record Endings(WalletState state, long nextSpan) {
     return state.periods.stream()
         .filter(PeriodSpending::isRunning)
         .mapToLong(period -> period.key.periodEndMs())
-        .reduce(state.creditEndsAtMs(), Math::min);
+        .reduce(state.sources.creditEndsAtMs(), Math::min);
   }
 
   void applyNextDue() {
@@ -20,7 +17,7 @@ record Endings(WalletState state, long nextSpan) {
     if (atMs == Answer.NEVER) {
       throw new AssertionError("nothing is due");
     }
-    end(source -> source.expiresAtMs == atMs);
+    expire(state.sources.liveCredit().stream().takeWhile(it -> it.expiresAtMs == atMs).toList());
     for (PeriodSpending period : List.copyOf(state.periods)) {
       if (period.isRunning() && period.key.periodEndMs() == atMs) {
         if (period.isCurrent()) {
@@ -50,23 +47,20 @@ record Endings(WalletState state, long nextSpan) {
   void takeBack(Source grant) {
     if (!grant.isTakenBack()) {
       boolean isLive = grant.isLive();
-      end(grant::equals);
-      grant.takenBack = isLive ? grant.left : 0;
+      end(isLive ? List.of(grant) : List.of());
+      grant.takenBack = isLive ? grant.left() : 0;
     }
   }
 
   void endAllCredit() {
-    Set<Source> paying = payingSources();
     boolean hasClosed = false;
-    for (Source credit : state.sources) {
-      if (credit.isCredit() && credit.isLive()) {
-        if (!hasClosed && !isUsedUpForGood(credit, paying)) {
-          state.closeSpan(nextSpan);
-          hasClosed = true;
-        }
-        state.end(credit);
-        credit.takenBack = credit.left;
+    for (Source credit : List.copyOf(state.sources.liveCredit())) {
+      if (!hasClosed && !isUsedUpForGood(credit)) {
+        state.closeSpan(nextSpan);
+        hasClosed = true;
       }
+      state.end(credit);
+      credit.takenBack = credit.left();
     }
     for (PeriodSpending period : state.periods) {
       period.rollover = 0;
@@ -76,33 +70,33 @@ record Endings(WalletState state, long nextSpan) {
     }
   }
 
-  private void end(Predicate<Source> ends) {
-    List<Source> ending = state.sources.stream().filter(Source::isLive).filter(ends).toList();
-    Set<Source> paying = ending.isEmpty() ? Set.of() : payingSources();
-    if (!ending.stream().allMatch(grant -> isUsedUpForGood(grant, paying))) {
+  /**
+   * While an expiry waits, home admits what fits the size into the open span. Those keys must end
+   * up in the span that they would have had without the wait, so such a span stays open.
+   */
+  private void expire(List<Source> credits) {
+    PeriodSpending current = state.current();
+    if (state.usesFormat9
+        && current != null
+        && current.hasOnlyUsedItsSize()
+        && !credits.stream().allMatch(Endings::isUsedUpForGood)) {
+      // A claim from before the expiry must still be made again.
+      state.takeNumber(nextSpan);
+      credits.forEach(credit -> state.end(credit, current.spans.getLast().number));
+    } else {
+      end(credits);
+    }
+  }
+
+  private void end(List<Source> ending) {
+    if (!ending.stream().allMatch(Endings::isUsedUpForGood)) {
       state.closeSpan(nextSpan);
     }
     ending.forEach(state::end);
   }
 
-  private static boolean isUsedUpForGood(Source grant, Set<Source> paying) {
-    return grant.left == 0 && !paying.contains(grant);
-  }
-
-  /** Those that have a part in a period which is not final. */
-  private Set<Source> payingSources() {
-    Set<Source> paying = new HashSet<>();
-    state
-        .spans()
-        .filter(span -> !span.period.isFinal())
-        .forEach(
-            span ->
-                span.parts.forEach(
-                    (source, part) -> {
-                      if (part != 0) {
-                        paying.add(source);
-                      }
-                    }));
-    return paying;
+  private static boolean isUsedUpForGood(Source grant) {
+    return grant.left() == 0
+        && grant.spans.stream().allMatch(it -> it.period.isFinal() || it.parts.of(grant) == 0);
   }
 }

@@ -7,14 +7,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Drops the detail that no later event can ask for. It changes no amount, now or later. */
-record Folding(WalletState state, boolean usesFormat9) {
+/**
+ * Drops the detail that no later event can ask for. It changes no period's figures, now or later.
+ */
+record Folding(WalletState state) {
   /** Of grants that can pay nothing more, so that a resend of one still replays. */
   static final int REMEMBERED_KEYS = 1_000;
 
   void fold(long oldestKeysSpan, long oldestPeriodMs) {
     state.periods.forEach(period -> fold(period, oldestKeysSpan));
     dropSources(oldestPeriodMs);
+    state.foldedAtSerial = state.usesFormat9 ? state.lastSerial : 0;
   }
 
   /** A hold's end may relieve any later span, so only those before the first hold can fold. */
@@ -28,23 +31,37 @@ record Folding(WalletState state, boolean usesFormat9) {
       count++;
     }
     if (count > 0) {
-      List<Span> unreachable = spans.subList(0, count);
-      if (usesFormat9
+      if (state.usesFormat9
           && period.isRunning()
-          && (count > 1 || spans.getFirst().parts.hasAny(it -> !it.isLive()))) {
+          && (count > 1 || spans.getFirst().hasEndedParts())) {
         state.foldedBelow = Math.max(state.foldedBelow, spans.get(count).number);
       }
-      Span folded = new Span(period, spans.getFirst().number);
-      for (Span span : unreachable) {
+      Span folded = spans.getFirst();
+      folded.add(new Usage(0, -folded.held(), 0));
+      folded.setLate(null);
+      for (Source source : List.copyOf(folded.parts.sources())) {
+        if (!source.isLive() || folded.parts.of(source) <= 0) {
+          keep(folded, source, folded.removePart(source));
+        }
+      }
+      for (Span span : spans.subList(1, count)) {
         folded.add(Usage.ofWork(span.work()));
         folded.addPaid(span.paid());
-        period.totals.leaveOut(span);
-        // A raise can still give a live grant back.
-        span.parts.only(Source::isLive).forEach(folded.parts::add);
-        span.parts.only(it -> !it.isLive()).forEach(period.receipt::fold);
+        span.parts.forEach((source, part) -> keep(folded, source, part));
       }
-      unreachable.clear();
-      spans.addFirst(folded);
+      period.spans.dropBetween(1, count);
+      if (state.usesFormat9) {
+        new SpentGrants(state, folded).sumUp();
+      }
+    }
+  }
+
+  /** A raise can still give a live grant back. */
+  private static void keep(Span folded, Source source, long part) {
+    if (part > 0 && source.isLive()) {
+      folded.addPart(source, part);
+    } else if (part > 0) {
+      folded.period.receipt.fold(source, part);
     }
   }
 
@@ -54,15 +71,18 @@ record Folding(WalletState state, boolean usesFormat9) {
 
   private void dropSources(long oldestPeriodMs) {
     Set<Source> needed = new HashSet<>();
-    state.spans().forEach(span -> needed.addAll(span.parts.sources()));
     state.periods.forEach(period -> needed.add(period.size));
     Set<Long> families =
         state.periods.stream().map(period -> period.family).collect(Collectors.toSet());
     List<Source> idle =
         state.sources.stream()
-            .filter(source -> !needed.contains(source) && !mayYetPay(source, families))
+            .filter(
+                source ->
+                    source.spans.isEmpty()
+                        && !needed.contains(source)
+                        && !mayYetPay(source, families))
             .filter(it -> it.kind != Source.Kind.PLAIN_GRANT || it.grantedInMs < oldestPeriodMs)
-            .sorted(Comparator.comparingLong(it -> it.isLive() ? it.fromSpan : it.untilSpan))
+            .sorted(Comparator.comparingLong(it -> it.isLive() ? it.fromSpan : it.untilSpan()))
             .collect(Collectors.toCollection(ArrayList::new));
     idle.stream()
         .filter(it -> it.idleSerial == 0)
@@ -71,15 +91,13 @@ record Folding(WalletState state, boolean usesFormat9) {
     int remembered = 0;
     Set<Source> dropped = new HashSet<>();
     for (Source source : idle) {
-      boolean hasKey = !source.key.isEmpty() && source.kind != Source.Kind.ROLLOVER;
-      if (!hasKey || ++remembered > REMEMBERED_KEYS) {
+      if (!source.isAGrant() || ++remembered > REMEMBERED_KEYS) {
         dropped.add(source);
       }
     }
     if (!dropped.isEmpty()) {
       new Receipts(state).forget(dropped);
-      state.sources.removeIf(dropped::contains);
-      state.periods.forEach(period -> period.reach.sources().removeIf(dropped::contains));
+      state.drop(dropped);
     }
   }
 
@@ -87,7 +105,7 @@ record Folding(WalletState state, boolean usesFormat9) {
   private static boolean mayYetPay(Source source, Set<Long> families) {
     return source.isLive()
         && (source.isCredit()
-            ? source.left > 0 || source.kind == Source.Kind.ROLLOVER
-            : !source.isSize() && families.contains(source.family));
+            ? source.left() > 0 || source.kind == Source.Kind.ROLLOVER
+            : !source.isSize() && families.contains(source.family()));
   }
 }

@@ -31,7 +31,7 @@ public final class Opening {
   }
 
   public void noteExpired(String key) {
-    named(key).untilSpan = 0;
+    named(key).endAt(0);
   }
 
   public void noteTakenBack(String key, long amount) {
@@ -73,16 +73,15 @@ public final class Opening {
 
   private void share(PeriodSpending spending, Source shared) {
     for (Span span : spending.spans) {
-      long part = span.parts.of(spending.size);
+      long part = span.removePart(spending.size);
       long known = Math.min(part, shared.takenOver);
       shared.takenOver -= known;
-      span.parts.sources().remove(spending.size);
-      span.parts.add(shared, known);
+      span.addPart(shared, known);
       if (known < part) {
         // It has used more since. The shared size has not paid that, and must not get it back.
         Source lost = endedSource();
         lost.takenBack = 0;
-        span.parts.add(lost, part - known);
+        span.addPart(lost, part - known);
       }
     }
     spending.reach.set(shared, spending.reach.of(spending.size));
@@ -102,14 +101,14 @@ public final class Opening {
       spending.size.takenOver = 0;
       spending.readsItsReach = true;
     }
-    if (spending.size.left <= 0 && spending.rollover == 0) {
+    if (spending.size.left() <= 0 && spending.rollover == 0) {
       spending.rollover = upTo;
     }
   }
 
   private Source endedSource() {
     Source ended = state.add(Source.Kind.EXPIRING_CREDIT, "", 0);
-    ended.untilSpan = 0;
+    ended.endAt(0);
     return ended;
   }
 
@@ -150,11 +149,10 @@ public final class Opening {
       spending.size.amount = terms.size();
       spending.rollover = terms.rollover();
       spending.refunded = refunded;
-      ofWork = new Span(spending, 0);
+      ofWork = spending.addSpan(0);
       ofWork.add(Usage.ofWork(usage.work() - refunded));
-      ofHolds = hasGrants ? new Span(spending, 0) : ofWork;
+      ofHolds = hasGrants ? spending.addSpan(0) : ofWork;
       ofHolds.add(new Usage(0, usage.held(), usage.holds()));
-      spending.spans.addAll(hasGrants ? List.of(ofWork, ofHolds) : List.of(ofWork));
       added.add(spending);
     }
 
@@ -166,7 +164,7 @@ public final class Opening {
     /** Cluster format 6 let a plain grant have the key of the rollover balance. */
     public void paidByGrant(String key, boolean isCredit, Share share) {
       Source grant = isCredit ? credit(key).orElseGet(() -> named(key)) : named(key);
-      grant.family = spending.family;
+      grant.setFamily(spending.family);
       paidBy(grant, share);
     }
 
@@ -188,7 +186,7 @@ public final class Opening {
     /** Its share lacks that usage of earlier limits already, as far as its size goes. */
     public void tookOver(long amount) {
       spending.size.takenOver = amount;
-      spending.size.left -= Math.max(0, amount - spending.size.amount);
+      spending.size.addLeft(-(Math.max(0, amount - spending.size.amount)));
     }
 
     public void rolledOver(long amount) {
@@ -199,7 +197,7 @@ public final class Opening {
 
     private void paidBy(Source source, Share share) {
       long all = share.used + share.pledged + share.spare;
-      source.left += all;
+      source.addLeft(all);
       ofWork.draw(source, share.used);
       ofHolds.draw(source, share.pledged);
       spending.reach.set(source, Math.max(0, share.spare));

@@ -3,14 +3,15 @@ package io.tallyhall.ledger.wallet;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.limits.CounterKey;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Wallet} is busy with, and what may yet happen in it. It changes nothing. */
 public final class Outlook {
   private static final int TAB_WEIGHT = 8;
+  private static final int CALL_WEIGHT = 32;
+  private static final int SMALL_WEIGHT = 64;
+  private static final int FOLD_AFTER_A_PART_OF = 16;
 
   private final WalletState state;
 
@@ -30,7 +31,7 @@ public final class Outlook {
 
   /** {@link Answer#NEVER} if no credit will expire. */
   public long creditEndsAtMs() {
-    return state.creditEndsAtMs();
+    return state.sources.creditEndsAtMs();
   }
 
   /** When credit or the current period next ends. Other periods' ends move no amount. */
@@ -39,7 +40,24 @@ public final class Outlook {
     return Math.min(creditEndsAtMs(), current == null ? Answer.NEVER : current.key.periodEndMs());
   }
 
-  /** About how many things one event visits. */
+  /** About how many things the call of one key visits. */
+  public long callWeight() {
+    long weight = (long) CALL_WEIGHT + state.openParts().sources().size();
+    for (PeriodSpending spending : state.periods) {
+      weight += TAB_WEIGHT + spending.totals.holding.size();
+      weight += spending.isCurrent() ? 0 : spending.spans.size() + spending.reach.sources().size();
+    }
+    return weight;
+  }
+
+  /** A fold visits everything, so a large wallet has one only after it has grown by a part. */
+  public boolean isWorthFolding() {
+    return !state.usesFormat9
+        || weight()
+            <= SMALL_WEIGHT + FOLD_AFTER_A_PART_OF * (state.lastSerial - state.foldedAtSerial);
+  }
+
+  /** About how many things one event may visit. */
   public long weight() {
     long weight = state.sources.size();
     for (PeriodSpending spending : state.periods) {
@@ -51,13 +69,7 @@ public final class Outlook {
   /** The most that grants can pay for the open span. */
   public long granted() {
     PeriodSpending current = state.current();
-    long sum = 0;
-    for (Source source : state.sources) {
-      if (source.isLive() && !source.isSize() && current != null && current.maySpend(source)) {
-        sum = Math.min(sum + source.left, Rules.MAX_AMOUNT);
-      }
-    }
-    return sum;
+    return current == null ? 0 : Math.min(state.sources.grantedTo(current), Rules.MAX_AMOUNT);
   }
 
   /**
@@ -68,10 +80,9 @@ public final class Outlook {
   public long grantedBehindTheNextPayer() {
     PeriodSpending current = state.current();
     Source next =
-        live()
-            .filter(it -> it.left > 0 && current != null && current.maySpend(it))
-            .findFirst()
-            .orElse(null);
+        current == null
+            ? null
+            : state.dealTo(current, 1).sources().stream().findFirst().orElse(null);
     long granted = granted();
     boolean paysAlone =
         next != null
@@ -82,18 +93,19 @@ public final class Outlook {
                 .holdingSpans()
                 .filter(span -> !state.isOpen(span))
                 .noneMatch(span -> state.pledges(span).hasAny(it -> !it.equals(next)));
-    return granted - (next != null && paysAlone ? next.left : 0);
+    return granted - (next != null && paysAlone ? next.left() : 0);
   }
 
   /** The ends of their holds change what others can have. */
   public long closedSpansWithHolds() {
-    return state.holdingSpans().filter(span -> !state.isOpen(span)).count();
+    PeriodSpending current = state.current();
+    return state.periods.stream().mapToLong(spending -> spending.totals.holding.size()).sum()
+        - (current != null && current.spans.getLast().holds() > 0 ? 1 : 0);
   }
 
   public boolean beginsASpanBetween(long afterNumber, long throughNumber) {
-    return state
-        .spans()
-        .anyMatch(span -> afterNumber < span.number && span.number <= throughNumber);
+    return state.periods.stream()
+        .anyMatch(it -> it.spans.countThrough(afterNumber) < it.spans.countThrough(throughNumber));
   }
 
   /** Whether some hold's end can raise the current period's limit. */
@@ -111,7 +123,7 @@ public final class Outlook {
   public boolean hasCreditToTellOf() {
     return state.nextReceipt != null
         && (new Receipts(state).haveAnUntoldExpiry()
-            || live().anyMatch(it -> it.isBoughtCredit() && it.left > 0)
+            || state.sources.credit().available.stream().anyMatch(Source::isBoughtCredit)
             || state.pledges().hasAny(Source::isBoughtCredit));
   }
 
@@ -120,14 +132,14 @@ public final class Outlook {
     return state.periods.stream().allMatch(Outlook::isPlain)
         && granted() == 0
         && !new Receipts(state).haveAnUntoldExpiry()
-        && live().noneMatch(source -> source.isCredit() && source.left > 0);
+        && state.sources.credit().available.isEmpty();
   }
 
   private static boolean isPlain(PeriodSpending spending) {
     return spending.isCurrent()
         && spending.rollover == 0
         && spending.spans.size() == 1
-        && spending.size.left == spending.size.amount;
+        && spending.size.left() == spending.size.amount;
   }
 
   /** With what has been refunded. */
@@ -137,17 +149,14 @@ public final class Outlook {
   }
 
   public boolean knowsCredit() {
-    return state.sources.stream().anyMatch(Source::isCredit)
+    return state.sources.haveCredit()
         || state.periods.stream().anyMatch(spending -> spending.rollover > 0);
   }
 
   /** Its key, or empty if it knows none. */
   public String latestGrant() {
-    return state.sources.stream()
-        .filter(source -> !source.key.isEmpty() && source.kind != Source.Kind.ROLLOVER)
-        .max(Comparator.comparingLong(source -> source.serial))
-        .map(source -> source.key)
-        .orElse("");
+    Source latest = state.sources.latestGrant();
+    return latest == null ? "" : latest.key;
   }
 
   /** Of the sources that the current period may spend. */
@@ -162,17 +171,11 @@ public final class Outlook {
   }
 
   public long knownGrants() {
-    return state.sources.stream().filter(source -> !source.key.isEmpty()).count();
+    return state.sources.keyed();
   }
 
   public long plainGrantsOfCurrentPeriod() {
     PeriodSpending current = state.current();
-    return live()
-        .filter(it -> it.kind == Source.Kind.PLAIN_GRANT && current != null && current.maySpend(it))
-        .count();
-  }
-
-  private Stream<Source> live() {
-    return state.sources.stream().filter(Source::isLive);
+    return current == null ? 0 : state.sources.family(current.family).plainGrants;
   }
 }

@@ -1,8 +1,9 @@
 package io.tallyhall.ledger.wallet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.limits.CounterKey;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -25,7 +26,7 @@ final class PeriodSpending {
   /** The span number with which it began. A key with a lower one counts as having this. */
   final long firstSpan;
 
-  final List<Span> spans = new ArrayList<>();
+  final Spans spans = new Spans();
   final SpanTotals totals = new SpanTotals();
 
   /** Unless it is current: what it left of each source, which is all that it may still take. */
@@ -85,7 +86,7 @@ final class PeriodSpending {
   }
 
   boolean maySpend(Source source) {
-    return source.isSize() ? source.equals(size) : source.isCredit() || source.family == family;
+    return source.isSize() ? source.equals(size) : source.isCredit() || source.family() == family;
   }
 
   /** The most that it may take of that source, however much is spare. */
@@ -98,7 +99,12 @@ final class PeriodSpending {
 
   /** If not, the end of none of its holds can free an ended grant. */
   boolean pledgesEndedGrants() {
-    return totals.holding.stream().anyMatch(span -> span.parts.hasAny(it -> !it.isLive()));
+    return !totals.holdingEnded.isEmpty();
+  }
+
+  /** Whether it is a hard limit's, and its size alone pays for its open span. */
+  boolean hasOnlyUsedItsSize() {
+    return !soft && debt() == 0 && spans.getLast().paid() <= size.available();
   }
 
   boolean mayCallBack() {
@@ -107,8 +113,8 @@ final class PeriodSpending {
 
   /** Whether live grants have paid in place of a size that its successor had taken. */
   boolean waitsFor(Source shared) {
-    return reach.of(shared) > 0
-        && spans.stream().anyMatch(span -> span.parts.hasAny(it -> it.isLive() && !it.isSize()));
+    Span last = reach.of(shared) > 0 ? spans.paidLast(0, Integer.MAX_VALUE) : null;
+    return last != null && !requireNonNull(last.lastPayer()).isSize();
   }
 
   long debt() {
@@ -152,16 +158,13 @@ final class PeriodSpending {
     return spans.stream().mapToLong(figure).sum();
   }
 
+  Span addSpan(long number) {
+    return spans.append(this, number);
+  }
+
   void dropEmptySpans() {
     Span open = isCurrent() ? spans.getLast() : null;
-    spans.removeIf(
-        span -> {
-          boolean drops = span.isEmpty() && !span.equals(open);
-          if (drops) {
-            totals.leaveOut(span);
-          }
-          return drops;
-        });
+    List.copyOf(totals.empty).stream().filter(span -> !span.equals(open)).forEach(spans::drop);
   }
 
   void noteSpare(Source source, long more) {
@@ -183,26 +186,11 @@ final class PeriodSpending {
 
   /** Where a key with that number lies, newest first. Only an {@link Opening} makes two. */
   List<Span> spansOf(long keysNumber) {
-    int end = countThrough(Math.max(keysNumber, firstSpan));
+    int end = spans.countThrough(Math.max(keysNumber, firstSpan));
     int start = end;
     while (start > 0 && spans.get(start - 1).number == spans.get(end - 1).number) {
       start--;
     }
     return List.copyOf(spans.subList(start, end).reversed());
-  }
-
-  /** How many spans have that number or a lower one. */
-  private int countThrough(long number) {
-    int low = 0;
-    int high = spans.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (spans.get(middle).number <= number) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 }

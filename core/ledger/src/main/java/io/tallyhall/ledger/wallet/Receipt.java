@@ -34,7 +34,7 @@ final class Receipt {
   }
 
   void forget(Source expired) {
-    forgottenExpired = Math.min(forgottenExpired + expired.left, Rules.MAX_AMOUNT);
+    forgottenExpired = Math.min(forgottenExpired + expired.left(), Rules.MAX_AMOUNT);
   }
 
   /** For a part that a span no longer has. */

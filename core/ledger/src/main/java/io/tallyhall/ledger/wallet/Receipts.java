@@ -28,7 +28,7 @@ record Receipts(WalletState state) {
           state.sources.stream()
               .filter(it -> it.kind == Source.Kind.PLAIN_GRANT && !it.isLive())
               .filter(period::maySpend)
-              .mapToLong(it -> it.amount - it.left - unfolded.of(it))
+              .mapToLong(it -> it.amount - it.left() - unfolded.of(it))
               .reduce(0, Receipts::sum);
       period.receipt = new Receipt();
       period.receipt.foldedGrants = Math.clamp(ofGrants, 0, Math.max(0, folded));
@@ -46,7 +46,7 @@ record Receipts(WalletState state) {
     period.receipt.forgottenExpired = next.forgottenExpired;
     state.nextReceipt = next(period.key.periodEndMs());
     Parts balance = state.pledges(state.holdingSpans().filter(it -> !it.period.equals(period)));
-    state.sources.forEach(source -> balance.add(source, source.available()));
+    state.sources.credit().available.forEach(source -> balance.add(source, source.available()));
     period.receipt.creditLeft = balance.only(Source::isBoughtCredit).sum();
   }
 
@@ -91,10 +91,7 @@ record Receipts(WalletState state) {
     if (receipt.expiriesAfterMs != Receipt.NO_EXPIRIES) {
       // A refund gives expired credit back as room, and what is spent of that was not lost.
       long spentAgain =
-          state
-              .findSource(it -> it.kind == Source.Kind.REFUNDED && period.maySpend(it))
-              .map(room -> room.amount - room.left)
-              .orElse(0L);
+          state.findRefundedRoom(period).map(room -> room.amount - room.left()).orElse(0L);
       expired = Math.max(0, expired(receipt, period.key.periodEndMs()) - spentAgain);
     }
     var paidBy =
@@ -109,7 +106,10 @@ record Receipts(WalletState state) {
 
   private long expired(Receipt receipt, long throughMs) {
     Parts unspent = new Parts();
-    state.sources.forEach(it -> unspent.add(it, receipt.tellsOf(it, throughMs) ? it.left : 0));
+    state
+        .sources
+        .ofKind(Source.Kind.EXPIRING_CREDIT)
+        .forEach(it -> unspent.add(it, receipt.tellsOf(it, throughMs) ? it.left() : 0));
     state.holdingSpans().forEach(span -> span.pledged().forEach(unspent::add));
     return sum(receipt.forgottenExpired, unspent.only(it -> receipt.tellsOf(it, throughMs)).sum());
   }

@@ -1,95 +1,121 @@
 package io.tallyhall.ledger.wallet;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SequencedSet;
 
 /**
- * Lets a source that has come free pay in place of live ones that come after it, the last first.
- *
- * @param spans those in which it may do so, if they could have used it
+ * Lets a source that has come free pay in place of live ones that come after it, the last first, in
+ * the spans that could have used it. Each source that this frees goes on in the same way, in those
+ * later spans that could use none of the sources before it in that chain.
  */
-record Relief(Source source, long amount, List<Span> spans) {
-  /** A part that may be relieved, and how many spans before it could not use the source. */
-  private record Payment(Source payer, Span span, int unableBefore) {}
+final class Relief {
+  /** It may relieve the spans in those slots, and {@code depth} sources are before it. */
+  private record Step(Source source, long amount, int fromSlot, int toSlot, int depth) {}
 
-  /** What it frees goes on to relieve others. */
-  void apply() {
+  /** Some slots, and the span among them that is to be relieved first. */
+  private record Run(int fromSlot, int toSlot, Span next) {}
+
+  private final PeriodSpending period;
+  private final SequencedSet<Source> chain = new LinkedHashSet<>();
+  private final Queue<Run> runs =
+      new PriorityQueue<>(Comparator.comparing(Run::next, Span.PAID_LAST));
+
+  /** The slots in which the chain's first source was live. */
+  private final int firstFrom;
+
+  private final int firstTo;
+
+  private Relief(PeriodSpending period, Source first) {
+    this.period = period;
+    firstFrom = period.spans.slotFrom(first.fromSpan);
+    firstTo = period.spans.slotFrom(first.untilSpan());
+  }
+
+  static void apply(Source source, long amount, PeriodSpending period, int fromSlot) {
     if (amount > 0) {
-      List<Span> unable = new ArrayList<>();
-      applyInOrder(takeOver(unable), unable, Relief::applyAsAChain);
+      new Relief(period, source).follow(new Step(source, amount, fromSlot, Integer.MAX_VALUE, 0));
     }
   }
 
-  /** For each of the sources that one hold has freed. */
-  static void applyAll(Parts freed, List<Span> spans) {
-    List<Relief> reliefs = new ArrayList<>();
-    freed.forEach((source, amount) -> reliefs.add(new Relief(source, amount, spans)));
-    applyInOrder(reliefs, spans, Relief::apply);
-  }
-
-  /** Each has all those spans, or the last of them. */
-  private static void applyInOrder(List<Relief> reliefs, List<Span> all, Consumer<Relief> alone) {
-    PaymentQueue shared = null;
-    for (Relief relief : reliefs) {
-      if (relief.spans.isEmpty()) {
-        continue;
-      }
-      if (reliefs.size() > 1 && relief.spans.size() == all.size() && relief.isOfUseToAll()) {
-        shared = shared == null ? new PaymentQueue(all) : shared;
-        shared.relieveBy(relief.source, relief.amount);
-      } else {
-        shared = null;
-        alone.accept(relief);
-      }
-    }
-  }
-
-  private boolean isOfUseToAll() {
-    return source.isLive() && source.fromSpan <= spans.getFirst().number;
-  }
-
-  /** It may be too long for the stack. */
-  private void applyAsAChain() {
-    Deque<Relief> waiting = new ArrayDeque<>(List.of(this));
+  /** A chain may be too long for the stack. */
+  private void follow(Step first) {
+    Deque<Step> waiting = new ArrayDeque<>(List.of(first));
     while (!waiting.isEmpty()) {
-      waiting.pop().takeOver(new ArrayList<>()).reversed().forEach(waiting::push);
+      Step step = waiting.pop();
+      while (chain.size() > step.depth) {
+        chain.removeLast();
+      }
+      takeOver(step).reversed().forEach(waiting::push);
+      chain.add(step.source);
     }
   }
 
-  /** Adds the spans that could not use the source to {@code unable}. */
-  private List<Relief> takeOver(List<Span> unable) {
-    List<Payment> payments = new ArrayList<>();
-    for (Span span : spans) {
-      if (!span.couldUse(source)) {
-        unable.add(span);
-        continue;
-      }
-      for (Source later : span.parts.sources().tailSet(source, false)) {
-        if (later.isLive() && span.parts.of(later) > 0) {
-          payments.add(new Payment(later, span, unable.size()));
-        }
+  private List<Step> takeOver(Step step) {
+    Source source = step.source;
+    int liveFrom = period.spans.slotFrom(source.fromSpan);
+    int liveTo = period.spans.slotFrom(source.untilSpan());
+    runs.clear();
+    offerWithin(step, liveFrom, liveTo);
+    for (Span span : source.spansOutsideItsLife()) {
+      if (span.period.equals(period)) {
+        offerWithin(step, span.slot, span.slot + 1);
       }
     }
-    payments.sort(Comparator.comparing(Payment::payer).reversed());
-    List<Relief> freed = new ArrayList<>();
-    long rest = amount;
-    for (int i = 0; rest > 0 && i < payments.size(); i++) {
-      Payment payment = payments.get(i);
-      long most = Math.min(rest, payment.span.mayTakeOf(source));
-      long part = Math.min(most, payment.span.parts.of(payment.payer));
+    int restTo = source.isLive() ? Math.min(step.toSlot, liveFrom) : step.toSlot;
+    List<Step> freed = new ArrayList<>();
+    long rest = step.amount;
+    while (rest > 0 && !runs.isEmpty()) {
+      Run run = runs.remove();
+      Span span = run.next;
+      Source payer = requireNonNull(span.lastPayer());
+      long most = usedTheChain(span) ? 0 : Math.min(rest, span.mayTakeOf(source));
+      long part = Math.min(most, span.parts.of(payer));
       if (part == 0) {
+        offer(source, run.fromSlot, span.slot);
+        offer(source, span.slot + 1, run.toSlot);
         continue;
       }
-      payment.span.giveBack(payment.payer, part);
-      payment.span.draw(source, part);
+      span.giveBack(payer, part);
+      span.draw(source, part);
       rest -= part;
-      freed.add(
-          new Relief(payment.payer, part, unable.subList(payment.unableBefore, unable.size())));
+      offer(source, run.fromSlot, run.toSlot);
+      if (span.slot + 1 < restTo) {
+        freed.add(new Step(payer, part, span.slot + 1, restTo, step.depth + 1));
+      }
     }
     return freed;
+  }
+
+  private void offerWithin(Step step, int fromSlot, int toSlot) {
+    int from = Math.max(fromSlot, step.fromSlot);
+    int to = Math.min(toSlot, step.toSlot);
+    if (step.depth == 0 || firstFrom >= firstTo) {
+      offer(step.source, from, to);
+    } else {
+      offer(step.source, from, Math.min(to, firstFrom));
+      offer(step.source, Math.max(from, firstTo), to);
+    }
+  }
+
+  private void offer(Source source, int fromSlot, int toSlot) {
+    Span next = fromSlot < toSlot ? period.spans.paidLast(fromSlot, toSlot) : null;
+    if (next != null && requireNonNull(next.lastPayer()).paysAfter(source)) {
+      runs.add(new Run(fromSlot, toSlot, next));
+    }
+  }
+
+  private boolean usedTheChain(Span span) {
+    return chain.size() < span.parts.sources().size()
+        ? chain.stream().anyMatch(span.parts.sources()::contains)
+        : span.parts.sources().stream().anyMatch(chain::contains);
   }
 }

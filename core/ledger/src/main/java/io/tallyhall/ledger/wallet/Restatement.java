@@ -33,10 +33,7 @@ public final class Restatement {
 
   /** All whose keys it knows. */
   public static List<Grant> grantsOf(Wallet wallet) {
-    return wallet.state().sources.stream()
-        .filter(source -> !source.key.isEmpty() && source.kind != Source.Kind.ROLLOVER)
-        .map(Grant::of)
-        .toList();
+    return wallet.state().sources.stream().filter(Source::isAGrant).map(Grant::of).toList();
   }
 
   /** The numbers on either side of which keys' holds count differently. */
@@ -73,11 +70,7 @@ public final class Restatement {
         spending.refunded + spending.sum(span -> state.isOpen(span) ? 0 : span.used());
     long closedHeld = spending.sum(span -> state.isOpen(span) ? 0 : span.held());
     return Math.max(
-        0,
-        spending.taken()
-            + state.roomIn(spending, _ -> true)
-            - closedHeld
-            - Math.max(used, closedUsed));
+        0, spending.taken() + state.roomIn(spending) - closedHeld - Math.max(used, closedUsed));
   }
 
   /**
@@ -115,7 +108,7 @@ public final class Restatement {
   public void addWork(CounterKey period, long amount) {
     PeriodSpending spending = spendingOf(period);
     if (spending.spans.isEmpty()) {
-      spending.spans.add(new Span(spending, spending.firstSpan));
+      spending.addSpan(spending.firstSpan);
     }
     long rest = amount;
     for (Span span : spending.spans.reversed()) {

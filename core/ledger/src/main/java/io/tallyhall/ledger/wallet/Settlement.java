@@ -56,7 +56,7 @@ final class Settlement {
    */
   private static boolean mayYetBePaid(PeriodSpending period, Set<Source> sizesInUse) {
     boolean isSpentForGood =
-        (period.size.left < 0 || period.size.rolled == 0) && !sizesInUse.contains(period.size);
+        (period.size.left() < 0 || period.size.rolled == 0) && !sizesInUse.contains(period.size);
     return period.mayCallBack()
         && (!isSpentForGood || period.reach.hasAny(it -> it.isLive() && !it.isSize()));
   }
@@ -76,7 +76,7 @@ final class Settlement {
 
   private static List<Figures> figures(List<PeriodSpending> periods) {
     return periods.stream()
-        .map(period -> new Figures(period.size.left, period.size.rolled, period.debt()))
+        .map(period -> new Figures(period.size.left(), period.size.rolled, period.debt()))
         .toList();
   }
 
@@ -85,7 +85,7 @@ final class Settlement {
     Source size = period.size;
     if (period.soft
         && period.isCurrent()
-        && size.left < 0
+        && size.left() < 0
         && state.pledges(period.totals.holding.stream()).of(size) > 0) {
       // A soft limit's cut stops at what is used, whatever is held.
       unpledge(period, Rules.MAX_AMOUNT);
@@ -106,33 +106,32 @@ final class Settlement {
   }
 
   private void rollOver(Source size, boolean allAreSettled) {
-    size.lapsed = Math.min(size.lapsed, Math.max(0, size.left));
-    if (size.rollsUpTo > 0 && size.left > size.lapsed && allAreSettled) {
+    size.lapsed = Math.min(size.lapsed, Math.max(0, size.left()));
+    if (size.rollsUpTo > 0 && size.left() > size.lapsed && allAreSettled) {
       // Work that came while a hold was open must make no room for what that hold frees.
       long balance = state.rolledOver() + state.rolloverUsedByCurrent();
       long most = Math.min(size.rollsUpTo - balance, size.rollsAtMost - size.rolled);
-      roll(size, Math.clamp(most, 0, size.left - size.lapsed));
+      roll(size, Math.clamp(most, 0, size.left() - size.lapsed));
       // What met a full balance must not roll over later, when work has made room.
-      size.lapsed = size.left;
+      size.lapsed = size.left();
     }
   }
 
   private void relieveBySize(PeriodSpending period) {
     Source size = period.size;
-    long before = size.left;
-    new Relief(size, period.isCurrent() ? size.left : state.roomInSize(period), period.spans)
-        .apply();
-    hasFreed |= size.left != before;
+    long before = size.left();
+    Relief.apply(size, period.isCurrent() ? size.left() : state.roomInSize(period), period, 0);
+    hasFreed |= size.left() != before;
   }
 
   private void repay(PeriodSpending period) {
     callBackSize(period, period.debt());
-    state.pay(period.spans, Span::debt, state.room(period, period.debt()));
+    state.pay(period, Span::debt, state.room(period, period.debt()));
     if (period.soft && period.debt() > 0) {
       Parts freed = unpledge(period, period.debt());
       // What a size gets back pays for its cut first.
-      freed.set(period.size, Math.clamp(period.size.left, 0, freed.of(period.size)));
-      state.pay(period.spans, Span::debt, freed);
+      freed.set(period.size, Math.clamp(period.size.left(), 0, freed.of(period.size)));
+      state.pay(period, Span::debt, freed);
     }
   }
 
@@ -143,7 +142,7 @@ final class Settlement {
     }
     long lacking = Math.min(wanted, period.reach.of(period.size)) - state.spare(period.size);
     // What came back to a size that has been cut would pay for the cut, and not for the period.
-    long rolled = period.size.left < 0 ? 0 : period.size.rolled;
+    long rolled = period.size.left() < 0 ? 0 : period.size.rolled;
     return Math.clamp(lacking, 0, Math.min(rolled, state.spare(state.rollover())));
   }
 
@@ -160,7 +159,7 @@ final class Settlement {
     Parts freed = state.pledges(period.totals.holding.stream()).last(amount);
     Parts rest = freed.first(amount);
     hasFreed |= !freed.sources().isEmpty();
-    for (Span span : period.spans.reversed()) {
+    for (Span span : period.totals.holding.reversed()) {
       Parts pledges = state.pledges(span);
       for (Source source : pledges.sources()) {
         long part = Math.min(pledges.of(source), rest.of(source));
@@ -174,9 +173,9 @@ final class Settlement {
   private void roll(Source size, long amount) {
     if (amount != 0) {
       hasFreed = true;
-      size.left -= amount;
+      size.addLeft(-amount);
       size.rolled += amount;
-      state.rollover().left += amount;
+      state.rollover().addLeft(amount);
     }
   }
 }

@@ -2,6 +2,10 @@ package io.tallyhall.ledger.wallet;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Rules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** Something that pays for work. Sources sort in the order in which they pay. */
 final class Source implements Comparable<Source> {
@@ -33,17 +37,17 @@ final class Source implements Comparable<Source> {
   long grantedInMs;
 
   /** Which periods a plain grant or refunded room belongs to: see {@link PeriodSpending#family}. */
-  long family;
+  private long family;
 
   long amount;
 
   /** Before the open span is dealt. A cut can take a size's below 0. */
-  long left;
+  private long left;
 
   /** It was live in the spans from this number up to, but not including, {@link #untilSpan}. */
   long fromSpan;
 
-  long untilSpan = LIVE;
+  private long untilSpan = LIVE;
 
   /** The wallet's {@link WalletState#endings} once it had ended. */
   long ending;
@@ -68,11 +72,74 @@ final class Source implements Comparable<Source> {
   /** What cluster format 6 took off a size for earlier limits, which keep sizes of their own. */
   long takenOver;
 
-  Source(long serial, Kind kind, String key, long expiresAtMs) {
+  /** Those that have it among their parts. */
+  final NavigableSet<Span> spans = new TreeSet<>(Span.IN_WALLET);
+
+  private final Sources owner;
+
+  Source(Sources owner, long serial, Kind kind, String key, long expiresAtMs) {
+    this.owner = owner;
     this.serial = serial;
     this.kind = kind;
     this.key = key;
     this.expiresAtMs = expiresAtMs;
+  }
+
+  long left() {
+    return left;
+  }
+
+  void addLeft(long more) {
+    long before = available();
+    left += more;
+    owner.noteLeft(this, before);
+  }
+
+  long family() {
+    return family;
+  }
+
+  void setFamily(long newFamily) {
+    owner.countPayer(this, -1);
+    family = newFamily;
+    owner.countPayer(this, 1);
+  }
+
+  long untilSpan() {
+    return untilSpan;
+  }
+
+  void endAt(long number) {
+    boolean wasLive = isLive();
+    owner.countPayer(this, -1);
+    untilSpan = number;
+    owner.countPayer(this, 1);
+    if (wasLive) {
+      spans.forEach(span -> span.noteEndOf(this));
+    }
+  }
+
+  /** Those that drew on it for a debt or a growth, though their keys came before or after it. */
+  List<Span> spansOutsideItsLife() {
+    List<Span> outside = new ArrayList<>();
+    for (Span span : spans) {
+      if (span.number >= Math.min(fromSpan, untilSpan)) {
+        break;
+      }
+      outside.add(span);
+    }
+    for (Span span : spans.reversed()) {
+      if (span.number < untilSpan) {
+        break;
+      }
+      outside.add(span);
+    }
+    return outside;
+  }
+
+  /** Whether a caller gave it, under a key that is still known. */
+  boolean isAGrant() {
+    return !key.isEmpty() && kind != Kind.ROLLOVER;
   }
 
   boolean isLive() {
@@ -118,7 +185,7 @@ final class Source implements Comparable<Source> {
   }
 
   void resize(long newAmount) {
-    left += newAmount - amount;
+    addLeft(newAmount - amount);
     amount = newAmount;
   }
 

@@ -1,17 +1,49 @@
 package io.tallyhall.ledger.wallet;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that one period admitted between two changes of its sources. */
 final class Span {
+  static final Comparator<Span> IN_PERIOD = (one, other) -> Integer.compare(one.slot, other.slot);
+  static final Comparator<Span> IN_WALLET =
+      Comparator.<Span>comparingLong(span -> span.number)
+          .thenComparingInt(span -> span.period.key.limit())
+          .thenComparingLong(span -> span.period.key.periodEndMs())
+          .thenComparing(IN_PERIOD);
+
+  /** The order in which a {@link Relief} takes them. */
+  static final Comparator<Span> PAID_LAST =
+      (one, other) -> {
+        int order = requireNonNull(other.lastPayer).compareTo(requireNonNull(one.lastPayer));
+        return order != 0 ? order : IN_PERIOD.compare(one, other);
+      };
+
   final PeriodSpending period;
 
   /** Its keys have this span number or a greater one, up to the next span's. */
   final long number;
 
-  /** Who has paid. It is empty while the span is open, and folding drops ended sources. */
+  /** Its place among its period's {@link Spans}. */
+  int slot;
+
+  /**
+   * Who has paid. It is empty while the span is open, and folding drops ended sources. Only this
+   * class may change it.
+   */
   final Parts parts = new Parts();
+
+  /** The live source with a part that pays last. */
+  private @Nullable Source lastPayer;
+
+  private long paidByEnded;
+
+  /** The call that empties a span may still change it once it has been dropped. */
+  boolean isDetached;
 
   /** Less what has been refunded. */
   private long work;
@@ -28,8 +60,9 @@ final class Span {
   /** Of a soft limit: what ended sources have pledged, and its late work may not take. */
   private long keptForHolds;
 
-  Span(PeriodSpending period, long number) {
+  Span(PeriodSpending period, long number, int slot) {
     this.period = period;
+    this.slot = slot;
     this.number = number;
   }
 
@@ -79,9 +112,10 @@ final class Span {
   }
 
   void changeLate(Consumer<LateUse> change) {
-    LateUse use = late == null ? new LateUse() : late;
-    change.accept(use);
-    setLate(use);
+    period.totals.leaveOut(this);
+    late = late == null ? new LateUse() : late;
+    change.accept(late);
+    noteChange();
   }
 
   private void noteChange() {
@@ -155,16 +189,79 @@ final class Span {
     return work == 0 && holds == 0;
   }
 
-  boolean couldUse(Source source) {
-    return (source.fromSpan <= number && number < source.untilSpan)
-        || parts.sources().contains(source);
+  @Nullable Source lastPayer() {
+    return lastPayer;
+  }
+
+  boolean hasEndedParts() {
+    return paidByEnded > 0;
+  }
+
+  /** It changes neither the source nor what the span counts as paid. */
+  void addPart(Source source, long amount) {
+    if (amount != 0) {
+      setPart(source, parts.of(source) + amount);
+    }
+  }
+
+  void setPart(Source source, long amount) {
+    period.totals.leaveOut(this);
+    paidByEnded += source.isLive() ? 0 : Math.max(0, amount) - Math.max(0, parts.of(source));
+    parts.set(source, amount);
+    source.spans.add(this);
+    notePayer(source);
+    noteChange();
+  }
+
+  /** Returns what it was. */
+  long removePart(Source source) {
+    long part = parts.of(source);
+    setPart(source, 0);
+    period.totals.leaveOut(this);
+    parts.sources().remove(source);
+    source.spans.remove(this);
+    noteChange();
+    return part;
+  }
+
+  void noteEndOf(Source source) {
+    period.totals.leaveOut(this);
+    paidByEnded += Math.max(0, parts.of(source));
+    notePayer(source);
+    noteChange();
+  }
+
+  private void notePayer(Source changed) {
+    Source before = lastPayer;
+    if (pays(changed) && (lastPayer == null || changed.paysAfter(lastPayer))) {
+      lastPayer = changed;
+    }
+    while (lastPayer != null && !pays(lastPayer)) {
+      lastPayer = parts.sources().lower(lastPayer);
+    }
+    if (!Objects.equals(before, lastPayer)) {
+      period.spans.notePayer(this);
+    }
+  }
+
+  private boolean pays(Source source) {
+    return source.isLive() && parts.of(source) > 0;
+  }
+
+  /** As it leaves its period, or that the wallet. */
+  void detach() {
+    isDetached = true;
+    period.totals.remove(this);
+    parts.sources().forEach(source -> source.spans.remove(this));
+    lastPayer = null;
+    period.spans.notePayer(this);
   }
 
   /** How a closed span takes from a source, or gives back to it if the amount is negative. */
   void draw(Source source, long amount) {
-    parts.add(source, amount);
+    addPart(source, amount);
     addPaid(amount);
-    source.left -= amount;
+    source.addLeft(-amount);
     period.noteDrawn(source, amount);
   }
 

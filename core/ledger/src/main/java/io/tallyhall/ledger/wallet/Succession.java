@@ -22,7 +22,7 @@ record Succession(WalletState state, long nextSpan) {
       }
     } else if (terms.size() >= period.size.amount) {
       state.pinOpenSpan();
-    } else if (period.size.left - period.spans.getLast().paid()
+    } else if (period.size.left() - period.spans.getLast().paid()
         < period.size.amount - terms.size()) {
       state.closeSpan(nextSpan);
     }
@@ -48,7 +48,9 @@ record Succession(WalletState state, long nextSpan) {
     if (new Period(period.startMs, endMs)
         .hasBoundsOf(new Period(old.startMs, old.key.periodEndMs()))) {
       long own = period.family;
-      state.sources.stream().filter(it -> it.family == own).forEach(it -> it.family = old.family);
+      state.sources.stream()
+          .filter(it -> it.family() == own)
+          .forEach(it -> it.setFamily(old.family));
       state.periods.stream().filter(it -> it.family == own).forEach(it -> it.family = old.family);
     }
   }
@@ -56,13 +58,12 @@ record Succession(WalletState state, long nextSpan) {
   /** A limit that comes back resumes its usage, which now counts against the shared size. */
   private static void bringUsage(PeriodSpending period, Source shared) {
     for (Span span : period.spans) {
-      long part = span.parts.of(period.size);
-      span.parts.sources().remove(period.size);
+      long part = span.removePart(period.size);
       period.size.amount -= part;
-      span.parts.add(shared, part);
+      span.addPart(shared, part);
       long counted = span.number == 0 ? Math.min(part, shared.takenOver) : 0;
       shared.takenOver -= counted;
-      shared.left -= part - counted;
+      shared.addLeft(-(part - counted));
     }
     period.size = shared;
     period.takenForHolds = 0;

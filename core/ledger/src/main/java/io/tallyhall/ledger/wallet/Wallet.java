@@ -28,11 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class Wallet {
   public static final long NO_HOLD = 0;
 
-  private static final int WALLET_BYTES = 296;
-  private static final int SOURCE_BYTES = 200;
-  private static final int PERIOD_BYTES = 496;
-  private static final int SPAN_BYTES = 240;
-  private static final int PART_BYTES = 64;
+  private static final int WALLET_BYTES = 800;
+  private static final int SOURCE_BYTES = 440;
+  private static final int PERIOD_BYTES = 1_000;
+  private static final int SPAN_BYTES = 360;
+  private static final int PART_BYTES = 104;
 
   private final WalletState state;
 
@@ -57,7 +57,7 @@ public final class Wallet {
   /** In place of entering and ending that many periods with no usage. None may be current. */
   public void rollIdlePeriods(long periods, long size, long upTo) {
     long lacking = Math.max(0, upTo - state.rolledOver());
-    state.rollover().left += size > 0 && periods > lacking / size ? lacking : periods * size;
+    state.rollover().addLeft(size > 0 && periods > lacking / size ? lacking : periods * size);
     settle();
   }
 
@@ -74,8 +74,8 @@ public final class Wallet {
     }
     state.closeSpan(nextSpan);
     Source source = grant.addTo(state);
-    source.left = grant.amount();
-    source.family = current.family;
+    source.addLeft(grant.amount());
+    source.setFamily(current.family);
     source.fromSpan = nextSpan;
     settle();
   }
@@ -163,8 +163,16 @@ public final class Wallet {
    *
    * @param oldestPeriodMs plain grants stay known if their period starts no earlier
    */
-  public void fold(long oldestKeysSpan, long oldestPeriodMs, boolean usesFormat9) {
-    new Folding(state, usesFormat9).fold(oldestKeysSpan, oldestPeriodMs);
+  public void fold(long oldestKeysSpan, long oldestPeriodMs) {
+    new Folding(state).fold(oldestKeysSpan, oldestPeriodMs);
+  }
+
+  public boolean usesFormat9() {
+    return state.usesFormat9;
+  }
+
+  public void beginFormat9() {
+    state.usesFormat9 = true;
   }
 
   public boolean keepsReceipts() {
@@ -177,15 +185,13 @@ public final class Wallet {
   }
 
   public void forgetFinalPeriods() {
-    state.periods.removeIf(PeriodSpending::isFinal);
+    state.forgetPeriods(PeriodSpending::isFinal);
   }
 
   /** Drops its period and ends its spent credit, if it {@link Outlook#hasOnlyASize}. */
   public void rest() {
-    state.periods.clear();
-    state.sources.stream()
-        .filter(source -> source.isCredit() && source.isLive())
-        .forEach(state::end);
+    state.forgetPeriods(_ -> true);
+    List.copyOf(state.sources.liveCredit()).forEach(state::end);
   }
 
   /** The last {@code nextSpan} that it has had a use for. */
@@ -219,15 +225,21 @@ public final class Wallet {
                 .anyMatch(spending -> spending.mayCallBack() || spending.waitsFor(current.size)));
   }
 
-  /** The most that a hard limit can admit in that period, or add to one of its holds. */
+  /** The most that a hard limit can admit in that period, or pay of an excess. */
   public long room(CounterKey period) {
     PeriodSpending spending = spendingOf(period);
     if (spending.isCurrent() || spending.size.rolled == 0) {
-      return state.roomIn(spending, _ -> true);
+      return state.roomIn(spending);
     }
     Wallet trial = copy();
     new Settlement(trial.state).callBackSize(trial.spendingOf(period), Rules.MAX_AMOUNT);
-    return trial.state.roomIn(trial.spendingOf(period), _ -> true);
+    return trial.state.roomIn(trial.spendingOf(period));
+  }
+
+  /** The same for a hold's growth, which may also take what a successor has left. */
+  public long roomToGrow(CounterKey period) {
+    PeriodSpending spending = spendingOf(period);
+    return Math.min(spending.headroom(), room(period) + state.lentForGrowth(spending).sum());
   }
 
   public Reading reading(CounterKey period) {
@@ -245,10 +257,8 @@ public final class Wallet {
 
   private Statement statement(PeriodSpending spending) {
     long kept = 0;
-    for (Span span : spending.totals.holding) {
-      if (span.parts.hasAny(it -> !it.isLive())) {
-        kept += span.pledged().only(it -> !it.isLive()).sum();
-      }
+    for (Span span : spending.totals.holdingEnded) {
+      kept += span.pledged().only(it -> !it.isLive()).sum();
     }
     return new Statement(
         spending.key,
@@ -256,15 +266,17 @@ public final class Wallet {
         spending.debt(),
         spending.refunded,
         kept,
-        Math.max(0, -spending.size.left),
+        Math.max(0, -spending.size.left()),
         new Receipts(state).of(spending));
   }
 
   private Reading reading(PeriodSpending spending) {
     long room =
-        spending.isCurrent() || spending.debt() > 0
-            ? state.roomIn(spending, source -> spending.isCurrent() || !source.isCredit())
-            : spending.unspent();
+        spending.isCurrent()
+            ? state.roomIn(spending)
+            : spending.debt() > 0
+                ? state.roomIn(spending, source -> !source.isCredit())
+                : spending.unspent();
     return new Reading(
         spending.taken() + room,
         spending.refunded + spending.totals.used,
@@ -277,22 +289,47 @@ public final class Wallet {
    * The credit and the current period's grants that have something left, in the order of paying.
    */
   public List<Balance> balances() {
+    return balances(state.openParts(), state.pledges());
+  }
+
+  private List<Balance> balances(Parts open, Parts pledges) {
     PeriodSpending current = state.current();
-    Parts pledges = state.pledges();
-    Parts left = state.spare();
+    Parts left = new Parts();
+    (current == null ? state.sources.credit().available : state.sources.payersOf(current))
+        .forEach(source -> left.add(source, source.available() - open.of(source)));
     pledges.forEach(left::add);
     return left
         .only(it -> it.isCredit() || (current != null && current.maySpend(it)))
         .sources()
         .stream()
-        .filter(source -> !source.key.isEmpty())
+        .filter(source -> source.isCredit() || source.kind == Source.Kind.PLAIN_GRANT)
         .map(source -> new Balance(Grant.of(source), left.of(source), pledges.of(source)))
         .toList();
   }
 
   /** The same, if the open span has that much work which is yet to be counted. */
   public List<Balance> balancesAfter(long work) {
-    return after(work).balances();
+    PeriodSpending current = state.current();
+    if (current == null
+        || work <= 0
+        || work > state.roomIn(current)
+        || current.debt() > 0
+        || needsEachCall()) {
+      return after(work).balances();
+    }
+    // Only the open span changes, which spares a copy of all that is spent.
+    return balances(
+        state.dealTo(current, current.spans.getLast().used() + work),
+        state.pledges(state.holdingSpans().filter(span -> !state.isOpen(span))));
+  }
+
+  /** Whether that many credits have something left, if only for open holds. */
+  public boolean hasUnspentCredits(int count) {
+    long most =
+        state.sources.credit().available.size()
+            + state.holdingSpans().mapToLong(span -> span.parts.sources().size()).sum();
+    return most >= count
+        && balances().stream().filter(it -> it.grant().expiresAtMs() != null).count() >= count;
   }
 
   /** For a period that is not final. It has that much work which is yet to be counted. */
@@ -316,9 +353,11 @@ public final class Wallet {
 
   /** The credit that expired with something left, for as long as its key is remembered. */
   public List<Balance> expiredCredit() {
-    return state.sources.stream()
-        .filter(it -> it.kind == Source.Kind.EXPIRING_CREDIT && it.hasExpired() && it.left > 0)
-        .map(source -> new Balance(Grant.of(source), source.left, 0))
+    return state
+        .sources
+        .ofKind(Source.Kind.EXPIRING_CREDIT)
+        .filter(it -> it.hasExpired() && it.left() > 0)
+        .map(source -> new Balance(Grant.of(source), source.left(), 0))
         .toList();
   }
 
@@ -337,21 +376,13 @@ public final class Wallet {
 
   /** An estimate from above of the heap that it takes. */
   public long footprintBytes() {
-    long bytes = WALLET_BYTES;
-    for (Source source : state.sources) {
-      bytes += SOURCE_BYTES + 2L * source.key.length();
-    }
+    long bytes =
+        WALLET_BYTES + (long) SOURCE_BYTES * state.sources.size() + 2 * state.sources.keyChars();
     for (PeriodSpending spending : state.periods) {
-      bytes += PERIOD_BYTES + bytesOf(spending.reach);
-      for (Span span : spending.spans) {
-        bytes += SPAN_BYTES + bytesOf(span.parts) + span.lateBytes();
-      }
+      bytes += PERIOD_BYTES + (long) SPAN_BYTES * spending.spans.size() + spending.totals.lateBytes;
+      bytes += PART_BYTES * (spending.reach.sources().size() + spending.totals.parts);
     }
     return bytes;
-  }
-
-  private static long bytesOf(Parts parts) {
-    return (long) PART_BYTES * parts.sources().size();
   }
 
   /** It shares nothing with this one, so an event can be tried on it. */

@@ -7,6 +7,7 @@ import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -15,7 +16,7 @@ final class WalletCodec {
   /** Set in the stored serial number, so that a wallet of cluster format 7 keeps its bytes. */
   private static final long RECEIPTS_FOLLOW = 1L << 62;
 
-  /** Likewise for the fields of cluster format 9, which are left out while all are 0. */
+  /** Likewise for the fields of cluster format 9. */
   private static final long HAS_FORMAT_9 = 1L << 61;
 
   private final Supplier<ByteReader> pieces;
@@ -27,12 +28,12 @@ final class WalletCodec {
   }
 
   static void write(WalletState state, Supplier<ByteWriter> pieces) {
-    boolean hasFormat9 = state.endings != 0 || state.foldedBelow != 0;
+    boolean hasFormat9 = state.usesFormat9;
     long flags =
         (state.nextReceipt == null ? 0 : RECEIPTS_FOLLOW) | (hasFormat9 ? HAS_FORMAT_9 : 0);
     ByteWriter out = pieces.get().varint(state.lastSerial | flags).varint(state.spanNumber);
     if (hasFormat9) {
-      out.varint(state.endings).varint(state.foldedBelow);
+      out.varint(state.endings).varint(state.foldedBelow).varint(state.foldedAtSerial);
     }
     out.varint(state.sources.size());
     state.sources.forEach(source -> writeSource(source, hasFormat9, pieces.get()));
@@ -51,12 +52,13 @@ final class WalletCodec {
     state.lastSerial = head & ~(RECEIPTS_FOLLOW | HAS_FORMAT_9);
     state.spanNumber = in.varint();
     hasFormat9 = (head & HAS_FORMAT_9) != 0;
+    state.usesFormat9 = hasFormat9;
     if (hasFormat9) {
       state.endings = in.varint();
       state.foldedBelow = in.varint();
+      state.foldedAtSerial = in.varint();
     }
-    readEach(in, piece -> state.sources.add(readSource(piece)));
-    state.sources.sort(null);
+    readEach(in, piece -> readSource(state.sources, piece));
     readEach(pieces.get(), piece -> state.periods.add(readPeriod(piece)));
     if ((head & RECEIPTS_FOLLOW) != 0) {
       state.nextReceipt = Receipt.read(pieces.get());
@@ -73,8 +75,11 @@ final class WalletCodec {
 
   private static void writeSource(Source source, boolean hasFormat9, ByteWriter out) {
     out.varint(source.serial).u8(source.kind.ordinal()).string(source.key);
-    out.varint(source.expiresAtMs).varint(source.grantedInMs).varint(source.family);
-    out.varint(source.amount).varint(source.left).varint(source.fromSpan).varint(source.untilSpan);
+    out.varint(source.expiresAtMs).varint(source.grantedInMs).varint(source.family());
+    out.varint(source.amount)
+        .varint(source.left())
+        .varint(source.fromSpan)
+        .varint(source.untilSpan());
     out.varint(source.takenBack - Source.NOT_TAKEN_BACK);
     out.varint(source.rollsUpTo)
         .varint(source.rollsAtMost)
@@ -87,14 +92,15 @@ final class WalletCodec {
     }
   }
 
-  private Source readSource(ByteReader in) {
-    var source = new Source(in.varint(), in.oneOf(Source.Kind.values()), in.string(), in.varint());
+  private void readSource(Sources sources, ByteReader in) {
+    Source source =
+        sources.add(in.varint(), in.oneOf(Source.Kind.values()), in.string(), in.varint());
     source.grantedInMs = in.varint();
-    source.family = in.varint();
+    source.setFamily(in.varint());
     source.amount = in.varint();
-    source.left = in.varint();
+    source.addLeft(in.varint());
     source.fromSpan = in.varint();
-    source.untilSpan = in.varint();
+    source.endAt(in.varint());
     source.takenBack = in.varint() + Source.NOT_TAKEN_BACK;
     source.rollsUpTo = in.varint();
     source.rollsAtMost = in.varint();
@@ -106,7 +112,6 @@ final class WalletCodec {
     if (bySerial.put(source.serial, source) != null) {
       throw new MalformedException("a wallet has two sources numbered " + source.serial);
     }
-    return source;
   }
 
   private static void writePeriod(
@@ -141,8 +146,8 @@ final class WalletCodec {
     period.awaitedBelow = in.varint();
     period.readsItsReach = in.bool();
     period.takenForHolds = in.varint();
-    readInto(period.reach, in);
-    readEach(in, piece -> period.spans.add(readSpan(period, piece)));
+    readParts(in, period.reach::set);
+    readEach(in, piece -> readSpan(period, piece));
     return period;
   }
 
@@ -159,24 +164,23 @@ final class WalletCodec {
     }
   }
 
-  private Span readSpan(PeriodSpending period, ByteReader in) {
-    Span span = new Span(period, in.varint());
+  private void readSpan(PeriodSpending period, ByteReader in) {
+    Span span = period.addSpan(in.varint());
     span.add(Usage.read(in));
     span.addPaid(in.varint());
-    readInto(span.parts, in);
+    readParts(in, span::setPart);
     if (hasFormat9 && in.bool()) {
       span.setLate(LateUse.read(pieces));
     }
-    return span;
   }
 
   private static void writeParts(Parts parts, ByteWriter out) {
     out.list(parts.sources(), (source, to) -> to.varint(source.serial).varint(parts.of(source)));
   }
 
-  private void readInto(Parts parts, ByteReader in) {
+  private void readParts(ByteReader in, BiConsumer<Source, Long> set) {
     for (int left = in.count(); left > 0; left--) {
-      parts.set(namedSource(in), in.varint());
+      set.accept(namedSource(in), in.varint());
     }
   }
 

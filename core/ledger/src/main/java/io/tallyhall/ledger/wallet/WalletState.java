@@ -3,10 +3,11 @@ package io.tallyhall.ledger.wallet;
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.limits.CounterKey;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -17,14 +18,19 @@ import org.jspecify.annotations.Nullable;
 final class WalletState {
   static final String ROLLOVER_KEY = "rollover";
 
-  /** In the order of paying. */
-  final List<Source> sources = new ArrayList<>();
+  final Sources sources = new Sources();
 
   /** In the order in which they were last current. */
   final List<PeriodSpending> periods = new ArrayList<>();
 
   long lastSerial;
   long spanNumber;
+
+  /** From its first change under cluster format 9. */
+  boolean usesFormat9;
+
+  /** {@link #lastSerial} as of the last fold, from that format. */
+  long foldedAtSerial;
 
   /** Counts the sources that end. It stays 0 until a {@link LateUse} needs their order. */
   long endings;
@@ -39,15 +45,28 @@ final class WalletState {
   private @Nullable Parts pinnedParts;
 
   Source add(Source.Kind kind, String key, long expiresAtMs) {
-    Source source = new Source(++lastSerial, kind, key, expiresAtMs);
-    sources.add(-Collections.binarySearch(sources, source) - 1, source);
-    return source;
+    return sources.add(++lastSerial, kind, key, expiresAtMs);
+  }
+
+  /** No span may have a part of them. */
+  void drop(Set<Source> dropped) {
+    sources.removeAll(dropped);
+    periods.forEach(period -> period.reach.sources().removeIf(dropped::contains));
+  }
+
+  void forgetPeriods(Predicate<PeriodSpending> forgotten) {
+    periods.stream().filter(forgotten).forEach(it -> it.spans.dropBetween(0, it.spans.size()));
+    periods.removeIf(forgotten);
   }
 
   /** Any span that could use it must be closed. */
   void end(Source source) {
-    source.untilSpan = spanNumber;
+    end(source, spanNumber);
+  }
+
+  void end(Source source, long untilSpan) {
     source.ending = endings == 0 ? 0 : ++endings;
+    source.endAt(untilSpan);
   }
 
   /** The new period shares no plain grants with another, and is not yet among {@link #periods}. */
@@ -61,15 +80,14 @@ final class WalletState {
 
   /** The balance that sizes roll over into, which is added if there is none. */
   Source rollover() {
-    return findSource(it -> it.kind == Source.Kind.ROLLOVER && it.isLive())
-        .orElseGet(() -> add(Source.Kind.ROLLOVER, ROLLOVER_KEY, Answer.NEVER));
+    Source balance = sources.rollover();
+    return balance != null ? balance : add(Source.Kind.ROLLOVER, ROLLOVER_KEY, Answer.NEVER);
   }
 
   /** What is left of the rollover balance, including what is pledged to holds. */
   long rolledOver() {
-    return findSource(it -> it.kind == Source.Kind.ROLLOVER && it.isLive())
-        .map(it -> spare(it) + pledges().of(it))
-        .orElse(0L);
+    Source balance = sources.rollover();
+    return balance == null ? 0 : spare(balance) + pledges().of(balance);
   }
 
   /** What the current period's work has taken off that balance. */
@@ -80,16 +98,23 @@ final class WalletState {
     }
     Source balance = rollover();
     return openParts().of(balance)
-        + current.sum(span -> span.parts.of(balance) - pledges(span).of(balance));
+        + balance.spans.stream()
+            .filter(span -> span.period.equals(current))
+            .mapToLong(span -> span.parts.of(balance) - pledges(span).of(balance))
+            .sum()
+        - pledges(current.spans.getLast()).of(balance);
   }
 
   /** The source of the room that refunds of expired credit give that period. */
   Source refundedRoom(PeriodSpending period) {
     Source room =
-        findSource(it -> it.kind == Source.Kind.REFUNDED && period.maySpend(it))
-            .orElseGet(() -> add(Source.Kind.REFUNDED, "", Answer.NEVER));
-    room.family = period.family;
+        findRefundedRoom(period).orElseGet(() -> add(Source.Kind.REFUNDED, "", Answer.NEVER));
+    room.setFamily(period.family);
     return room;
+  }
+
+  Optional<Source> findRefundedRoom(PeriodSpending period) {
+    return sources.ofKind(Source.Kind.REFUNDED).filter(period::maySpend).findFirst();
   }
 
   Optional<Source> findSource(Predicate<Source> wanted) {
@@ -97,8 +122,7 @@ final class WalletState {
   }
 
   Optional<Source> findGrant(String key) {
-    return findSource(
-        it -> !key.isEmpty() && it.key.equals(key) && it.kind != Source.Kind.ROLLOVER);
+    return Optional.ofNullable(sources.grant(key));
   }
 
   /** Searches from the end, where the current period is. */
@@ -124,12 +148,19 @@ final class WalletState {
     if (pinnedParts != null) {
       return pinnedParts;
     }
+    PeriodSpending current = current();
+    return current == null ? new Parts() : dealTo(current, current.spans.getLast().paid());
+  }
+
+  /** What an open span of that much would take. */
+  Parts dealTo(PeriodSpending current, long amount) {
     Parts dealt = new Parts();
-    OpenSpanDeal open = deal();
-    for (int i = 0; i < sources.size() && !open.isDone(); i++) {
-      if (sources.get(i).available() > 0) {
-        dealt.add(sources.get(i), open.partOf(sources.get(i)));
-      }
+    long rest = amount;
+    for (var each = sources.payersOf(current).iterator(); rest > 0 && each.hasNext(); ) {
+      Source source = each.next();
+      long part = Math.min(rest, source.available());
+      dealt.add(source, part);
+      rest -= part;
     }
     return dealt;
   }
@@ -138,14 +169,7 @@ final class WalletState {
     return new OpenSpanDeal(sources, current(), pinnedParts);
   }
 
-  /** What each live source has that is neither spent nor pledged. */
-  Parts spare() {
-    Parts spare = new Parts();
-    addLeft(_ -> true, spare);
-    openParts().forEach((source, part) -> spare.add(source, -part));
-    return spare;
-  }
-
+  /** What it has that is neither spent nor pledged. */
   long spare(Source wanted) {
     return wanted.available() - deal().partOf(wanted);
   }
@@ -162,6 +186,36 @@ final class WalletState {
     return walkRoom(period, payersOf(period), Long.MAX_VALUE, wanted, (_, _) -> {});
   }
 
+  /** The same for all sources. */
+  long roomIn(PeriodSpending period) {
+    if (!period.isCurrent() || pinnedParts != null) {
+      return roomIn(period, _ -> true);
+    }
+    long dealt = Math.max(0, period.spans.getLast().paid());
+    long spare = period.size.available() + sources.grantedTo(period) - dealt;
+    return Math.max(0, Math.min(spare, period.headroom()));
+  }
+
+  /**
+   * What a growth adds to the reach of a replaced hard limit: all that its successor has left
+   * beyond that. From cluster format 9. A period with overage gets none, or that would be paid too.
+   */
+  Parts lentForGrowth(PeriodSpending period) {
+    Parts lent = new Parts();
+    PeriodSpending heir = current();
+    if (usesFormat9
+        && heir != null
+        && !period.isCurrent()
+        && !period.soft
+        && period.size.equals(heir.size)
+        && period.debt() == 0) {
+      room(heir, Long.MAX_VALUE)
+          .forEach(
+              (source, spare) -> lent.add(source, Math.max(0, spare - period.reach.of(source))));
+    }
+    return lent;
+  }
+
   /** How much a period that is not current may take of its own size. */
   long roomInSize(PeriodSpending period) {
     var payers = period.reach.sources().headSet(period.size, true);
@@ -169,7 +223,7 @@ final class WalletState {
   }
 
   private Iterable<Source> payersOf(PeriodSpending period) {
-    return period.isCurrent() ? sources : period.reach.sources();
+    return period.isCurrent() ? sources.payersOf(period) : period.reach.sources();
   }
 
   private long walkRoom(
@@ -223,21 +277,23 @@ final class WalletState {
   }
 
   /** Gives each span what it lacks, in their order, for as long as the room lasts. */
-  void pay(List<Span> spans, ToLongFunction<Span> lack, Parts room) {
-    for (Span span : spans) {
-      if (room.sources().isEmpty()) {
-        return;
-      } else if (lack.applyAsLong(span) <= 0) {
-        continue;
-      }
-      Parts dealt = room.first(lack.applyAsLong(span));
-      dealt.forEach((source, part) -> room.add(source, -part));
-      dealt.sources().stream().filter(it -> room.of(it) == 0).forEach(room.sources()::remove);
-      if (isOpen(span)) {
-        span.addPaid(dealt.sum());
-      } else {
-        dealt.forEach(span::draw);
-      }
+  void pay(PeriodSpending period, ToLongFunction<Span> lack, Parts room) {
+    NavigableSet<Span> lacking = period.totals.lacking;
+    Span span = lacking.isEmpty() ? null : lacking.first();
+    for (; span != null && !room.sources().isEmpty(); span = lacking.higher(span)) {
+      pay(span, lack.applyAsLong(span), room);
+    }
+  }
+
+  /** Takes up to that much out of the room. */
+  void pay(Span span, long amount, Parts room) {
+    Parts dealt = room.first(amount);
+    dealt.forEach((source, part) -> room.add(source, -part));
+    dealt.sources().stream().filter(it -> room.of(it) == 0).forEach(room.sources()::remove);
+    if (isOpen(span)) {
+      span.addPaid(dealt.sum());
+    } else {
+      dealt.forEach(span::draw);
     }
   }
 
@@ -277,14 +333,14 @@ final class WalletState {
       Parts dealt = openParts();
       unpinOpenSpan();
       if (notesItsReach) {
-        addLeft(period::maySpend, period.reach);
+        sources.payersOf(period).forEach(it -> period.reach.add(it, it.available()));
       }
       period.stage = PeriodSpending.Stage.REPLACED;
       open.addPaid(-open.paid());
       dealt.forEach(open::draw);
       if (period.soft) {
         // Its holds needed no room until now, when a source may end or move on.
-        pay(period.spans, Span::unpaid, room(period, Long.MAX_VALUE));
+        pay(period, Span::unpaid, room(period, Long.MAX_VALUE));
       }
     }
   }
@@ -297,7 +353,7 @@ final class WalletState {
     period.reach.sources().clear();
     period.readsItsReach = false;
     period.awaitedHolds = 0;
-    period.spans.add(new Span(period, spanNumber));
+    period.addSpan(spanNumber);
   }
 
   boolean isInUse(long number) {
@@ -311,28 +367,10 @@ final class WalletState {
     return false;
   }
 
-  /** {@link Answer#NEVER} if no credit will expire. */
-  long creditEndsAtMs() {
-    for (Source source : sources) {
-      if (source.isCredit() && source.isLive()) {
-        return source.expiresAtMs;
-      }
-    }
-    return Answer.NEVER;
-  }
-
   void takeNumber(long nextSpan) {
     if (nextSpan < spanNumber || isInUse(nextSpan)) {
       throw new AssertionError("span number %d is in use, at %d".formatted(nextSpan, spanNumber));
     }
     spanNumber = nextSpan;
-  }
-
-  private void addLeft(Predicate<Source> wanted, Parts left) {
-    for (Source source : sources) {
-      if (wanted.test(source)) {
-        left.add(source, source.available());
-      }
-    }
   }
 }

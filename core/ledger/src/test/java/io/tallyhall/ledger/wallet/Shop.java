@@ -104,7 +104,7 @@ final class Shop {
 
   boolean mayGrow(String key, long more) {
     Place place = hold(key).place;
-    return more <= room(place)
+    return more <= place.till.view().roomToGrow(place.period)
         || place.till.periods.stream().anyMatch(it -> it.soft() && it.key().equals(place.period));
   }
 

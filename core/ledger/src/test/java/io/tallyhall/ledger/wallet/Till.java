@@ -30,6 +30,7 @@ final class Till {
 
   Till(Habit habit) {
     this.habit = habit;
+    wallet.beginFormat9();
   }
 
   CounterKey current() {
@@ -85,7 +86,7 @@ final class Till {
         }
       }
       wallet.forgetFinalPeriods();
-      wallet.fold(oldestKeysSpan, Long.MAX_VALUE, true);
+      wallet.fold(oldestKeysSpan, Long.MAX_VALUE);
       wallet = wallet.copy();
     }
   }

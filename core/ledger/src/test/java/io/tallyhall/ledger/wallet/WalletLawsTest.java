@@ -108,14 +108,13 @@ class WalletLawsTest {
           .isEqualTo(period.sum(Span::holds));
     }
     long rolled = state.sources.stream().mapToLong(source -> source.rolled).sum();
-    Parts spare = state.spare();
     for (Source source : state.sources) {
       if (source.kind != Source.Kind.ROLLOVER) {
-        long rest = source.isLive() && source.left > 0 ? spare.of(source) : source.left;
+        long rest = source.isLive() && source.left() > 0 ? state.spare(source) : source.left();
         assertThat(spent.of(source) + source.rolled + rest).isEqualTo(source.amount);
         assertThat(rest >= 0 || source.isSize()).isTrue();
       } else if (source.isLive()) {
-        assertThat(spent.of(source) + spare.of(source)).isEqualTo(rolled);
+        assertThat(spent.of(source) + state.spare(source)).isEqualTo(rolled);
       }
     }
   }

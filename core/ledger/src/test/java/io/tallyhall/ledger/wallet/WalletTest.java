@@ -71,7 +71,7 @@ class WalletTest {
       wallet.grant(new Grant("trial" + i, 10, i, 0), 2 * i);
       wallet.count(PREPAID.key(), 2 * i, Usage.ofWork(5), 2 * i + 1);
       wallet.applyNextDue(2 * i + 1);
-      wallet.fold(2 * i + 1, Long.MAX_VALUE, true);
+      wallet.fold(2 * i + 1, Long.MAX_VALUE);
       bytes.add(wallet.footprintBytes());
     }
     assertThat(bytes.getLast())
@@ -93,7 +93,7 @@ class WalletTest {
     }
 
     wallet.takeBack("old", 5_000);
-    wallet.fold(0, 0, true);
+    wallet.fold(0, 0);
 
     assertThat(wallet.isTakenBack("old")).isTrue();
   }

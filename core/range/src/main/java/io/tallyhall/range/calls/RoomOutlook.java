@@ -57,11 +57,10 @@ final class RoomOutlook {
       PlanLimit put =
           puts.stream().filter(it -> it.name().equals(row.name())).findAny().orElse(null);
       Wallet own = live == null ? null : account.wallets().openFor(live);
-      if (live != null && own != null && isTooLarge(own)) {
-        long nextEventMs = Math.min(own.dueAtMs(), changeMs);
-        if (nextEventMs != Answer.NEVER) {
-          giveUp(live, nextEventMs);
-        }
+      if (own != null && Math.min(own.dueAtMs(), changeMs) == Answer.NEVER) {
+        continue;
+      } else if (live != null && own != null && isTooLarge(own)) {
+        giveUp(live, Math.min(own.dueAtMs(), changeMs));
         puts.remove(put);
       } else if (live != null && live.spec().takesGrants() && (put != null || own != null)) {
         Wallet wallet = walletOf(live, row);

@@ -64,6 +64,11 @@ public final class PlanWork {
     WalletProposer.fold(term, account);
   }
 
+  /** Once a grant has been refused for want of memory, which that may free. */
+  public void shrinkWallets(Account account) {
+    WalletProposer.foldAnyway(term, account);
+  }
+
   /** Must come before those calls start. */
   public void logDueBefore(RangeAttempt[] calls, int count) {
     if (due.isAnyDue()) {

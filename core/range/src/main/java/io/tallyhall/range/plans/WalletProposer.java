@@ -60,6 +60,12 @@ record WalletProposer(LeaderTerm term, Escrow escrow) {
 
   /** Lets the wallets forget what only a forgotten key's refund could need. */
   static void fold(LeaderTerm term, Account account) {
+    if (account.wallets().areWorthFolding()) {
+      foldAnyway(term, account);
+    }
+  }
+
+  static void foldAnyway(LeaderTerm term, Account account) {
     if (account.limitSet().hasWallets() && term.node().usesFormat7()) {
       long oldestMs =
           term.node().records().remembersSinceMs(term.time().nowMs()) - Rules.MAX_TTL_MS;

@@ -152,7 +152,8 @@ final class Job {
         && size > held
         && !limits.live().isEmpty()
         && limits.live().stream().allMatch(live -> countsOn(live.terms))
-        && lacking(admittedBy, size - held) == 0) {
+        && admittedBy.stream()
+            .allMatch(it -> it.limit().terms.soft() || size - held <= it.latest().roomToGrow())) {
       holdMore(size - held);
     }
     return size <= held;

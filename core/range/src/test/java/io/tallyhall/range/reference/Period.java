@@ -1,5 +1,7 @@
 package io.tallyhall.range.reference;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,6 +39,9 @@ final class Period {
 
   private final List<Source> credits;
 
+  /** Plain grants of a successor, which its holds have grown into. */
+  private final Set<Source> borrowed = new HashSet<>();
+
   /** What it left of each source. It is null while the period is current. */
   private @Nullable Map<Source, Long> reach;
 
@@ -54,6 +59,7 @@ final class Period {
   List<Source> sources() {
     List<Source> sources = new ArrayList<>(List.of(size));
     sources.addAll(grants);
+    borrowed.stream().filter(it -> !grants.contains(it)).forEach(sources::add);
     sources.addAll(credits);
     sources.removeIf(source -> !source.isLive());
     sources.sort(Source.PAYING_ORDER);
@@ -72,7 +78,29 @@ final class Period {
 
   void reachEverything() {
     reach = null;
+    borrowed.clear();
     awaited = null;
+  }
+
+  /** A replaced hard limit's holds grow into all that the one which shares its size has left. */
+  Map<Source, Long> lentBy(@Nullable Period heir) {
+    Map<Source, Long> lent = new HashMap<>();
+    if (heir != null
+        && !equals(heir)
+        && heir.size.equals(size)
+        && !limit.terms.soft()
+        && total(Span::overage) == 0) {
+      heir.sources().forEach(it -> lent.put(it, Math.max(0, heir.available(it) - noted(it))));
+    }
+    return lent;
+  }
+
+  void borrowFrom(@Nullable Period heir) {
+    Map<Source, Long> lent = lentBy(heir);
+    lent.forEach((source, amount) -> requireNonNull(reach).merge(source, amount, Long::sum));
+    lent.keySet().stream()
+        .filter(it -> it.kind == Source.Kind.PLAIN_GRANT || it.kind == Source.Kind.REFUNDED)
+        .forEach(borrowed::add);
   }
 
   long room() {

@@ -27,6 +27,10 @@ final class PlainWallet {
 
   private List<Source> untoldExpiries = new ArrayList<>();
 
+  @Nullable Period current() {
+    return current;
+  }
+
   Span openSpan() {
     return requireNonNull(current).spans.getLast();
   }
@@ -101,7 +105,12 @@ final class PlainWallet {
   void expireCredit(long nowMs) {
     for (Source credit : credits) {
       if (credit.isLive() && credit.expiresAtMs == nowMs) {
-        end(credit);
+        if (current != null && openSpan().needsOnlyTheSize()) {
+          credit.lastSpan = openSpan().number - 1;
+          credit.ending = ++endings;
+        } else {
+          end(credit);
+        }
         credit.isExpired = true;
         untoldExpiries.add(credit);
       }

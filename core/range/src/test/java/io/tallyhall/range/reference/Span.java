@@ -49,10 +49,16 @@ final class Span implements Tally {
   }
 
   @Override
+  public long roomToGrow() {
+    return period.room() + sum(period.lentBy(wallet.current()));
+  }
+
+  @Override
   public void hold(Job job, long more) {
     holds.merge(job, more, Long::sum);
     arrivals.add(new Arrival(wallet.endings, more, job));
     if (!isOpen()) {
+      period.borrowFrom(wallet.current());
       draw(more);
     }
     wallet.balance();
@@ -178,6 +184,13 @@ final class Span implements Tally {
 
   private long pledges() {
     return held() - (debt() - overage());
+  }
+
+  /** If so, an expiry is nothing to its keys, and later ones join them. */
+  boolean needsOnlyTheSize() {
+    return !limit().terms.soft()
+        && period.total(Span::overage) == 0
+        && sum(parts) == part(period.size);
   }
 
   boolean isOpen() {

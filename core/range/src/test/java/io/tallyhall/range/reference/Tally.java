@@ -12,6 +12,10 @@ interface Tally {
   /** How much more would fit. */
   long room();
 
+  default long roomToGrow() {
+    return room();
+  }
+
   /** Makes or grows a hold. */
   void hold(Job job, long more);
 
