@@ -80,7 +80,7 @@ public record LimitSpec(
     this(meter, period, timeZone, anchorMs, Per.WORKSPACE);
   }
 
-  LimitSpec withMeter(String other) {
+  public LimitSpec withMeter(String other) {
     return new LimitSpec(other, period, timeZone, anchorMs, per, every, sliding, soft, extras);
   }
 

@@ -41,12 +41,14 @@ public final class Backup {
 
   /**
    * @param silentNodes the members that did not answer
+   * @param stretchesBehind how many a round could not copy, and left as the folder had them
    */
-  public record Result(BackupSummary backup, long copiedBytes, List<String> silentNodes) {}
+  public record Result(
+      BackupSummary backup, long copiedBytes, List<String> silentNodes, int stretchesBehind) {}
 
   /** The folder cannot take this backup, so another try would be no use. */
   public static final class WrongFolder extends IOException {
-    WrongFolder(String message) {
+    public WrongFolder(String message) {
       super(message);
     }
   }
@@ -160,7 +162,14 @@ public final class Backup {
     long forgottenThroughMs =
         Math.max(
             forgottenThroughMs(copied), keepsAPart ? before.orElseThrow().forgottenThroughMs() : 0);
-    return commit(id, before, copied, recordsOf(copied), forgottenThroughMs, null);
+    return commit(
+        id,
+        before,
+        copied,
+        new Laggards.Settled(partsOf(copied), List.of()),
+        recordsOf(copied),
+        forgottenThroughMs,
+        null);
   }
 
   /**
@@ -175,7 +184,16 @@ public final class Backup {
     earlier.noteParts(before);
     List<Slice> old = proved == null ? before.slices() : proved.followedBy(before.slices(), folder);
     Collection<StretchCopier> copied = copyStretches();
-    List<Part> parts = partsOf(copied);
+    Laggards.Settled settled = Laggards.settle(partsOf(copied), before);
+    List<Part> parts = settled.parts();
+    if (!settled.behind().isEmpty() && before.parts().containsAll(parts)) {
+      throw new IOException(
+          "no range can be copied. The folder holds what it held before. See `tallyhall status`");
+    } else if (!settled.behind().isEmpty()) {
+      out.accept(
+          "warning: the workspaces from %s on, in %d stretches, stay as the folder had them. See `tallyhall status`"
+              .formatted(settled.behind().getFirst().first(), settled.behind().size()));
+    }
     long forgottenThroughMs =
         Math.max(
             Math.max(forgottenThroughMs(copied), before.forgottenThroughMs()),
@@ -192,11 +210,14 @@ public final class Backup {
     for (Slice slice : records) {
       folder.requireFile(slice.file());
     }
-    records.addAll(recordsOf(copied));
+    recordsOf(copied).stream()
+        .filter(slice -> settled.behind().stream().noneMatch(slice.records().bounds()::overlaps))
+        .forEach(records::add);
     return commit(
         id,
         Optional.of(before),
         copied,
+        settled,
         records,
         forgottenThroughMs,
         proved == null ? before.lastProvedMs() : proved.atMs());
@@ -209,6 +230,7 @@ public final class Backup {
     }
     Set<String> due = dueFiles(backup);
     earlier.read(cluster, backup, file -> checksAll || due.contains(file), progress, out);
+    checkEarlierBackups(backup);
     Collection<StretchCopier> copied = copyStretches();
     List<RecordSpan> spans =
         partsOf(copied).stream()
@@ -226,11 +248,12 @@ public final class Backup {
       long id,
       Optional<BackupManifest> before,
       Collection<StretchCopier> copied,
+      Laggards.Settled settled,
       List<Slice> records,
       long forgottenThroughMs,
       @Nullable Long provedAtMs)
       throws IOException {
-    List<Part> parts = partsOf(copied);
+    List<Part> parts = settled.parts();
     // The tokens must be no older than the time that the backup is complete until.
     map.refresh();
     ClusterFacts facts = ClusterFacts.of(map, options.salvage() ? 0 : completeUntilMs(parts));
@@ -255,7 +278,11 @@ public final class Backup {
     folder.commit(manifest, before, options.keepMs());
     Set<String> silent = new TreeSet<>(map.silentNodes());
     copied.forEach(each -> silent.addAll(each.passedOver()));
-    return new Result(BackupSummary.of(manifest), pace.copiedBytes(), List.copyOf(silent));
+    return new Result(
+        BackupSummary.of(manifest),
+        pace.copiedBytes(),
+        List.copyOf(silent),
+        settled.behind().size());
   }
 
   private static List<Part> partsOf(Collection<StretchCopier> copied) {
@@ -276,14 +303,30 @@ public final class Backup {
     Set<String> due = dueFiles(before);
     earlier.read(
         cluster, before, file -> checksAll || makesRoom || due.contains(file), progress, out);
+    checkEarlierBackups(before);
     if (makesRoom && earlier.isSound()) {
       folder.makeRoom(before, options.keepMs());
     }
   }
 
   private Set<String> dueFiles(BackupManifest backup) {
-    long lastMs = Math.min(backup.beganAtMs(), backup.lastProvedMs());
-    return Rotation.due(backup.records(), lastMs, map.timeMs().orElseThrow());
+    return Rotation.due(backup.records(), lastCheckMs(backup), map.timeMs().orElseThrow());
+  }
+
+  private static long lastCheckMs(BackupManifest backup) {
+    return Math.min(backup.beganAtMs(), backup.lastProvedMs());
+  }
+
+  /** Nothing can mend them, but their owner should know before one is needed. */
+  private void checkEarlierBackups(BackupManifest newest) throws IOException {
+    long nowMs = map.timeMs().orElseThrow();
+    for (var each :
+        EarlierFiles.check(
+            cluster, folder, newest, file -> Rotation.isDue(file, lastCheckMs(newest), nowMs))) {
+      out.accept(
+          "warning: the earlier backup as of %s is damaged: %s"
+              .formatted(each.completeUntil(), each.problem()));
+    }
   }
 
   private Optional<BackupManifest> manifestToBuildOn() throws IOException {
@@ -295,6 +338,11 @@ public final class Backup {
       if (options.salvage()) {
         // The files that it named may be the last copy of something.
         throw new IOException(problem + "; name an empty folder", e);
+      }
+      for (Generations.Generation each : folder.generations()) {
+        if (folder.manifest(each.manifest()).cluster() != map.overview().cluster()) {
+          throw new WrongFolder(ANOTHER_CLUSTER);
+        }
       }
       out.accept(problem + ", so everything is copied again");
       return Optional.empty();
@@ -331,6 +379,7 @@ public final class Backup {
             new SourceSlots(slotsPerNode),
             options.share().bounds(),
             options.salvage(),
+            kind == RunKind.QUICK ? new Laggards() : null,
             startedMs,
             partsDone,
             out);
@@ -357,6 +406,7 @@ public final class Backup {
             copied.values(),
             stretch -> new StretchCopier(run, stretch, new SplittableRandom(random.nextLong())));
     cluster.forEach(whole, streams, StretchCopier::copyHomesAgain);
+    cluster.forEach(whole, streams, StretchCopier::copyHoldsAgain);
     return whole;
   }
 

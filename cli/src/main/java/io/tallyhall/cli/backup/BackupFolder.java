@@ -170,6 +170,10 @@ final class BackupFolder {
     return ids;
   }
 
+  Set<String> namesNow() throws IOException {
+    return Set.copyOf(disk.list());
+  }
+
   boolean has(String name) {
     return found.contains(name);
   }

@@ -79,6 +79,8 @@ record BackupManifest(
    * @param later null unless a workspace begins in it and goes on beyond it, and before format 3
    * @param earlierHome for a slice that may be older than its home's part: home's image in the
    *     backup before, with verdicts that home has forgotten since. Otherwise null.
+   * @param laterHolds for a slice with open holds: its ranges again, after its home's {@code later}
+   *     image. Otherwise null, as before format 8.
    */
   record Part(
       Bounds bounds,
@@ -89,14 +91,35 @@ record BackupManifest(
       @Nullable LogEntry reached,
       boolean cutLog,
       @Nullable LaterImage later,
-      @Nullable Image earlierHome) {
+      @Nullable Image earlierHome,
+      @Nullable List<Image> laterHolds) {
+
+    static Part lost(Bounds bounds) {
+      return new Part(bounds, Source.LOST, 0, 0, null, null, false, null, null, null);
+    }
+
+    Part withLaterHolds(@Nullable List<Image> again) {
+      return new Part(
+          bounds, source, timeMs, nextSinceMs, image, reached, cutLog, later, earlierHome, again);
+    }
+
     Part with(@Nullable LaterImage again) {
       return new Part(
-          bounds, source, timeMs, nextSinceMs, image, reached, cutLog, again, earlierHome);
+          bounds,
+          source,
+          timeMs,
+          nextSinceMs,
+          image,
+          reached,
+          cutLog,
+          again,
+          earlierHome,
+          laterHolds);
     }
 
     Part withEarlierHome(Image home) {
-      return new Part(bounds, source, timeMs, nextSinceMs, image, reached, cutLog, later, home);
+      return new Part(
+          bounds, source, timeMs, nextSinceMs, image, reached, cutLog, later, home, laterHolds);
     }
 
     long newestMs() {
@@ -104,8 +127,13 @@ record BackupManifest(
     }
 
     Stream<Image> images() {
-      return Stream.of(image, later == null ? null : later.image(), earlierHome)
-          .filter(Objects::nonNull);
+      return Stream.concat(Stream.of(image, earlierHome).filter(Objects::nonNull), laterImages());
+    }
+
+    Stream<Image> laterImages() {
+      return Stream.concat(
+          Stream.ofNullable(later).map(LaterImage::image),
+          Stream.ofNullable(laterHolds).flatMap(List::stream));
     }
 
     /** It must overlap those bounds. */
@@ -119,13 +147,23 @@ record BackupManifest(
           reached,
           cutLog,
           later,
-          earlierHome);
+          earlierHome,
+          laterHolds);
     }
 
     /** The same state, for some of its positions in a salvage. */
     Part asEarlierBackupOf(Bounds some) {
       return new Part(
-          some, Source.EARLIER_BACKUP, timeMs, nextSinceMs, image, null, false, later, earlierHome);
+          some,
+          Source.EARLIER_BACKUP,
+          timeMs,
+          nextSinceMs,
+          image,
+          null,
+          false,
+          later,
+          earlierHome,
+          laterHolds);
     }
 
     /** Times cannot tell, since a deposed leader goes on stamping entries that never commit. */

@@ -124,6 +124,9 @@ final class BackupReader {
       } else if (part.source() == BackupManifest.Source.WHOLE) {
         merger.noteCurrent(part.bounds());
       }
+      for (BackupManifest.Image each : part.laterImages().toList()) {
+        merger.noteLaterHolds(each.bounds(), read(each.file()));
+      }
       BackupManifest.Image home = part.earlierHome();
       if (home != null) {
         merger.noteEarlierHome(home.bounds(), read(home.file()), part.bounds());
@@ -209,6 +212,10 @@ final class BackupReader {
               });
           ofEachFile.run(bindings);
         });
+  }
+
+  long bytesOf(BackupManifest.Image image) throws IOException {
+    return read(image.file()).stream().mapToLong(piece -> piece.length).sum();
   }
 
   private BackupFolder folderOf(String file) {

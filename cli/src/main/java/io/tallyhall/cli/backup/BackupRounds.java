@@ -127,7 +127,7 @@ public final class BackupRounds {
       newest = folder.manifest().orElseThrow();
       proof = proved == null ? proof : null;
       return result;
-    } catch (DamagedException | ReplicaCopier.RestoredSince _) {
+    } catch (DamagedException | ReplicaCopier.OtherHistory _) {
       return takeProved(cluster, true);
     } catch (Disk.FullException e) {
       // The next round deletes a finished proof's files, which may be what has filled the disk.

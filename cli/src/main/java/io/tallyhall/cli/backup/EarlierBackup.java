@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -41,8 +42,9 @@ final class EarlierBackup {
     this.folder = folder;
   }
 
-  /** In place of {@link #read}, for a quick round, which needs to know nothing of the keys. */
+  /** In place of {@link #read}, for a quick round, which takes the manifest's word for the keys. */
   void noteParts(BackupManifest manifest) {
+    sound.addAll(manifest.slices());
     manifest.parts().forEach(part -> parts.put(part.bounds().first(), part));
   }
 
@@ -72,7 +74,9 @@ final class EarlierBackup {
       // Otherwise a salvage would name that file, and could never be restored.
       boolean lacksLater =
           part.later() != null && damagedImages.contains(part.later().image().file());
-      parts.put(part.bounds().first(), lacksLater ? part.with(null) : part);
+      Part sound = lacksLater ? part.with(null) : part;
+      boolean lacksHolds = sound.laterImages().map(Image::file).anyMatch(damagedImages::contains);
+      parts.put(part.bounds().first(), lacksHolds ? sound.withLaterHolds(null) : sound);
     }
     List<RecordsFile> files = manifest.records();
     Map<String, List<Slice>> found = new ConcurrentHashMap<>();
@@ -176,6 +180,22 @@ final class EarlierBackup {
             .mapToLong(Part::nextSinceMs)
             .min()
             .orElseThrow();
+  }
+
+  /** For each part there that has keys, when the last of them ended. */
+  Set<Long> timesOfNewestKeys(Bounds bounds) {
+    Position first = parts.floorKey(bounds.first());
+    Set<Long> times = new TreeSet<>();
+    for (Part part :
+        parts.subMap(first == null ? bounds.first() : first, true, bounds.last(), true).values()) {
+      sound.stream()
+          .filter(
+              slice -> slice.span().proven() && slice.records().bounds().overlaps(part.bounds()))
+          .map(slice -> slice.records().throughMs())
+          .max(Long::compare)
+          .ifPresent(times::add);
+    }
+    return times;
   }
 
   /** From when on a proof copies the records there: those of quick rounds, and the new ones. */

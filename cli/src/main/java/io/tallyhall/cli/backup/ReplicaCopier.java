@@ -26,12 +26,13 @@ final class ReplicaCopier {
       List<Slice> records,
       boolean sourceLacksKeys,
       boolean sourceIsDamaged,
-      long missedKeys) {}
+      long missedKeys,
+      boolean hasHolds) {}
 
-  /** The range has taken a restore since the folder's backup, and so has new keys of old times. */
-  static final class RestoredSince extends IOException {
-    private RestoredSince() {
-      super("the cluster has taken a restore since the last round");
+  /** The range has other keys of old times than the folder has, so no round can just add to it. */
+  static final class OtherHistory extends IOException {
+    private OtherHistory(String cause) {
+      super(cause);
     }
   }
 
@@ -58,13 +59,18 @@ final class ReplicaCopier {
     this.kind = kind;
   }
 
-  Copy copy(String node, BackupRequest.Open open) throws IOException {
-    return whileOpen(node, open, (export, opened) -> read(export, open, opened));
+  /** {@code goesOn} is whether the range's log is known to go on from the last backup. */
+  Copy copy(String node, BackupRequest.Open open, boolean goesOn) throws IOException {
+    return whileOpen(node, open, (export, opened) -> read(export, open, opened, goesOn));
   }
 
   /** The run wants no older record there, so the node need not look at older files. */
-  long wantedSinceMs(Bounds bounds) {
-    return kind == RunKind.QUICK ? earlier.nextSinceMs(bounds) : 0;
+  long wantedSinceMs(Bounds bounds, boolean goesOn) {
+    if (kind != RunKind.QUICK) {
+      return 0;
+    }
+    long sinceMs = earlier.nextSinceMs(bounds);
+    return goesOn ? sinceMs : earlier.timesOfNewestKeys(bounds).stream().reduce(sinceMs, Math::min);
   }
 
   LaterImage copyImage(String node, BackupRequest.Open open) throws IOException {
@@ -99,12 +105,19 @@ final class ReplicaCopier {
     return bounds.contains(limit.last()) ? new Bounds(bounds.first(), limit.last()) : bounds;
   }
 
-  private Copy read(ExportReader export, BackupRequest.Open open, BackupReply.Opened opened)
+  private Copy read(
+      ExportReader export, BackupRequest.Open open, BackupReply.Opened opened, boolean goesOn)
       throws IOException {
     Bounds bounds = upTo(open.bounds(), opened.bounds());
     if (kind != RunKind.PROVED
         && opened.restoredAtMs() >= Math.max(1, earlier.nextSinceMs(bounds))) {
-      throw new RestoredSince();
+      throw new OtherHistory("the cluster has taken a restore since the last round");
+    }
+    if (kind == RunKind.QUICK
+        && !goesOn
+        && VerifiedRecords.lacksTheNewest(export, earlier, bounds)) {
+      throw new OtherHistory(
+          "the range at " + bounds.first() + " has lost keys since the last round");
     }
     VerifiedRecords verified =
         opened.scans()
@@ -123,6 +136,7 @@ final class ReplicaCopier {
         verified.slices(),
         verified.sourceLacksKeys(),
         opened.lostKeys(),
-        verified.missedKeys());
+        verified.missedKeys(),
+        !opened.withoutHolds());
   }
 }

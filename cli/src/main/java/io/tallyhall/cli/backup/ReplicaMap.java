@@ -176,13 +176,17 @@ final class ReplicaMap {
 
   /** Tries until the timeout, and asks the nodes for their replicas again between tries. */
   <T> T retrying(Attempt<T> attempt) throws IOException {
+    return retrying(cluster.timeout().toMillis(), attempt);
+  }
+
+  <T> T retrying(long patienceMs, Attempt<T> attempt) throws IOException {
     long deadlineMs = Long.MAX_VALUE;
     for (int number = 0; ; number++) {
       try {
         return attempt.run(number);
       } catch (ClusterAccess.Unavailable e) {
         // From the first failure, since a try may have worked for long.
-        deadlineMs = Math.min(deadlineMs, cluster.millis() + cluster.timeout().toMillis());
+        deadlineMs = Math.min(deadlineMs, cluster.millis() + patienceMs);
         if (cluster.millis() >= deadlineMs) {
           throw e;
         }

@@ -18,6 +18,7 @@ import io.tallyhall.server.security.StoredToken;
 import io.tallyhall.server.security.Webhook;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -167,6 +168,7 @@ public final class Restore {
    * @param leftOut the lines and the parts of workspaces that could not be restored
    * @param revokedTokens the backup's tokens that the log revokes, and that are left out
    * @param generations all the backups in the folder, oldest first
+   * @param damagedBackups those of the earlier ones, which only a check of the newest looks for
    * @param displacedTokens the backup's tokens whose names the new cluster had given to others
    * @param finishedBefore an earlier run had done it all, so this one changed nothing
    * @param partsLeft the numbers of the shares that others must load before the cluster opens
@@ -185,12 +187,16 @@ public final class Restore {
       List<MergeReport.LeftOut> leftOut,
       List<String> revokedTokens,
       List<Generation> generations,
+      List<DamagedBackup> damagedBackups,
       List<String> displacedTokens,
       boolean finishedBefore,
       List<Integer> partsLeft) {}
 
   /** One of a folder's backups, between two instants in RFC 3339. */
   public record Generation(String completeUntil, String nothingAfter) {}
+
+  /** One of a folder's earlier backups, which {@code --before} cannot restore whole. */
+  public record DamagedBackup(String completeUntil, String problem) {}
 
   private static final int DOUBTS_SHOWN = 10;
 
@@ -248,14 +254,20 @@ public final class Restore {
       Options options,
       Consumer<String> out)
       throws IOException {
-    return BackupFolder.readBesideBackups(
-        disks,
-        () ->
-            HeldBackup.read(
-                disks,
-                held ->
-                    new Restore(cluster, held, share, options, out)
-                        .result(List.of(), false, List.of())));
+    Restore checked =
+        BackupFolder.readBesideBackups(
+            disks,
+            () -> HeldBackup.read(disks, held -> new Restore(cluster, held, share, options, out)));
+    List<DamagedBackup> damaged = new ArrayList<>();
+    for (Disk disk : options.before() == null ? disks : List.<Disk>of()) {
+      damaged.addAll(
+          EarlierFiles.check(
+              cluster,
+              new BackupFolder(disk),
+              checked.backup.manifest(),
+              file -> Math.floorMod(file.hashCode(), share.count()) == share.number() - 1));
+    }
+    return checked.result(damaged, List.of(), false, List.of());
   }
 
   public static Result run(ClusterAccess cluster, Disk disk, Consumer<String> out)
@@ -321,7 +333,7 @@ public final class Restore {
       target.finish();
     }
     map.refresh();
-    return result(displacedTokens(map.overview()), finishedBefore, partsLeft);
+    return result(List.of(), displacedTokens(map.overview()), finishedBefore, partsLeft);
   }
 
   /** Nothing tells a rehearsal from a recovery, unless {@code dev} has founded the cluster. */
@@ -440,7 +452,10 @@ public final class Restore {
   }
 
   private Result result(
-      List<String> displacedTokens, boolean finishedBefore, List<Integer> partsLeft) {
+      List<DamagedBackup> damaged,
+      List<String> displacedTokens,
+      boolean finishedBefore,
+      List<Integer> partsLeft) {
     return new Result(
         BackupSummary.of(backup.manifest()),
         retentionHours(),
@@ -455,6 +470,7 @@ public final class Restore {
         plan.report().leftOut(),
         List.copyOf(revoked),
         backup.generations().stream().map(Generations.Generation::describe).toList(),
+        damaged,
         displacedTokens,
         finishedBefore,
         partsLeft);

@@ -58,7 +58,8 @@ final class RestoreLayout {
       while (map.retrying(_ -> cutOnce(cuts))) {
         cluster.pause(POLL_MS);
       }
-      map.retrying(_ -> spread(keys));
+      ImageBytes images = new ImageBytes(cluster, backup);
+      map.retrying(_ -> spread(keys, images));
     }
     return keys;
   }
@@ -95,13 +96,17 @@ final class RestoreLayout {
     return anyLeft;
   }
 
-  private int spread(KeyBytes keys) throws IOException {
+  private int spread(KeyBytes keys, ImageBytes images) throws IOException {
     Survey survey = survey();
     if (survey.takers().isEmpty()) {
       throw new ClusterAccess.Unavailable("no node takes replicas");
     }
     List<List<BackupRequest.Move>> plan =
-        Spread.of(survey.takers(), survey.ranges(), range -> keys.within(range.bounds()));
+        Spread.of(
+            survey.takers(),
+            survey.ranges(),
+            range -> keys.within(range.bounds()),
+            range -> images.within(range.bounds()));
     AtomicInteger done = new AtomicInteger();
     cluster.forEach(
         plan,

@@ -9,15 +9,21 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.billing.BadRows;
+import io.tallyhall.cli.billing.LimitRow;
 import io.tallyhall.ledger.command.RestoreItem;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.node.NodeSettings;
 import io.tallyhall.range.periods.NodeCalendar;
 import io.tallyhall.restore.ChangeLine;
 import io.tallyhall.restore.Fallback;
 import io.tallyhall.restore.ImageMerger;
+import io.tallyhall.restore.KeyUses;
 import io.tallyhall.restore.LoggedChange;
 import io.tallyhall.restore.MergeInput;
 import io.tallyhall.restore.MergeReport;
 import io.tallyhall.restore.WorkLog;
+import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -25,7 +31,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * What a restore will load, worked out with no cluster. The same backup and logs always give the
@@ -38,19 +46,20 @@ record RestorePlan(long id, MergeInput input, MergeReport report, Map<String, Fa
 
   static RestorePlan of(ClusterAccess cluster, BackupReader backup, Restore.Options options)
       throws IOException {
-    WorkLog work = new WorkLog(options.work(), RecordKey::of);
-
-    options.changes().forEach(work::want);
-    List<RestoreItem.OfRecord> records =
-        work.isEmpty() ? List.of() : recordsFor(cluster, backup, work);
-    records.forEach(work::note);
     BackupManifest manifest = backup.manifest();
-    List<LoggedChange> changes = new ArrayList<>(options.changes());
-    options.limits().forEach(row -> changes.add(ChangeLine.undated(row.place(), row.toPut(null))));
-    MergeInput input =
+    WorkLog logged = new WorkLog(options.work(), RecordKey::of);
+    options.changes().forEach(logged::want);
+    List<RestoreItem.OfRecord> records =
+        logged.isEmpty() ? List.of() : recordsFor(cluster, backup, logged);
+    long keptMs =
+        Math.max(manifest.retentionMs(), NodeSettings.MIN_RETENTION_MS) + RecordStore.MARGIN_MS;
+    WorkLog work =
+        new KeyUses(options.work(), records, RecordKey::of, keptMs, manifest.beganAtMs())
+            .logOf(logged, records);
+    MergeInput dated =
         new MergeInput(
             work,
-            changes,
+            List.copyOf(options.changes()),
             backup.lostKeys(),
             manifest.forgottenThroughMs(),
             options.dates().mapToLong(Map.Entry::getValue).reduce(manifest.newestMs(), Math::max),
@@ -62,7 +71,8 @@ record RestorePlan(long id, MergeInput input, MergeReport report, Map<String, Fa
             options.nowMs(),
             options.slacksMs());
     // Merging adds lines to the log, but only for the workspaces of this command's part.
-    long id = idOf(backup, input);
+    long id = idOf(backup, logged, with(dated, options.limits()));
+    MergeInput input = with(dated, asAnImportSendsThem(options.limits(), backup, dated));
     Map<String, Fallback> fallbacks = new HashMap<>();
     while (true) {
       ImageMerger trial = new ImageMerger(input, fallbacks);
@@ -72,6 +82,43 @@ record RestorePlan(long id, MergeInput input, MergeReport report, Map<String, Fa
       }
       fallbacks.putAll(trial.report().failures());
     }
+  }
+
+  private static MergeInput with(MergeInput dated, List<LimitRow> rows) {
+    List<LoggedChange> changes = new ArrayList<>(dated.changes());
+    rows.forEach(row -> changes.add(ChangeLine.undated(row.place(), row.toPut(null))));
+    return dated.with(changes);
+  }
+
+  /** An import asks the cluster for what some rows leave out, and this asks a trial merge. */
+  private static List<LimitRow> asAnImportSendsThem(
+      List<LimitRow> rows, BackupReader backup, MergeInput dated) throws IOException {
+    Set<String> asked =
+        rows.stream()
+            .filter(row -> row.needsAZone() || row.mayLoseItsMeter())
+            .map(LimitRow::workspace)
+            .collect(Collectors.toSet());
+    if (asked.isEmpty()) {
+      return rows;
+    }
+    Map<String, LimitSet> found = new HashMap<>();
+    ImageMerger trial = new ImageMerger(dated, Map.of());
+    trial.tellLimitsTo(
+        (workspace, limits) -> {
+          if (asked.contains(workspace)) {
+            found.put(workspace, limits);
+          }
+        });
+    backup.merge(trial, "read", _ -> {});
+    return rows.stream()
+        .map(
+            row -> {
+              LimitSet limits = found.getOrDefault(row.workspace(), LimitSet.EMPTY);
+              Limit live = limits.live(row.name());
+              return row.sentTo(
+                  limits.settings().view().timeZone(), live == null ? null : live.spec());
+            })
+        .toList();
   }
 
   /**
@@ -110,13 +157,13 @@ record RestorePlan(long id, MergeInput input, MergeReport report, Map<String, Fa
     }
   }
 
-  private static long idOf(BackupReader backup, MergeInput input) {
+  private static long idOf(BackupReader backup, WorkLog logged, MergeInput input) {
     long backupId = backup.manifest().id();
-    if (input.work().isEmpty() && input.changes().isEmpty()) {
+    if (logged.isEmpty() && input.changes().isEmpty()) {
       return backupId;
     }
     MessageDigest digest = Sha256.newDigest();
-    input.work().encode(digest::update);
+    logged.encode(digest::update);
     ByteWriter rest =
         new ByteWriter().fixed64(backupId).varint(input.timeMs()).varint(input.clockErrorMs());
     input.changes().forEach(change -> change.write(rest));

@@ -51,6 +51,11 @@ final class RestoreTarget {
       if (onEveryRange(Step.CHECK)) {
         return false;
       }
+      // Otherwise the ranges' time would leap ahead, and new keys would get too_old until then.
+      while (reachedMs < timeMs) {
+        cluster.pause(timeMs - reachedMs);
+        onEveryRange(Step.CHECK);
+      }
       marked = true;
       mark(RestoreMark.BEGUN, id);
       onEveryRange(Step.BEGIN);

@@ -22,11 +22,11 @@ final class Rotation {
 
   /** The names of those whose turn has come between the last run and this one. */
   static Set<String> due(List<RecordsFile> files, long lastMs, long nowMs) {
-    ToLongFunction<RecordsFile> waitMs = file -> Math.floorMod(timeOfDayMs(file) - lastMs, DAY_MS);
+    ToLongFunction<RecordsFile> waitMs = file -> waitMs(file.file(), lastMs);
     Set<String> due = new HashSet<>();
     long bytes = 0;
     for (RecordsFile file : files.stream().sorted(Comparator.comparingLong(waitMs)).toList()) {
-      if (bytes >= LEAST_BYTES && waitMs.applyAsLong(file) > nowMs - lastMs) {
+      if (bytes >= LEAST_BYTES && !isDue(file.file(), lastMs, nowMs)) {
         break;
       }
       due.add(file.file());
@@ -35,7 +35,11 @@ final class Rotation {
     return due;
   }
 
-  private static long timeOfDayMs(RecordsFile file) {
-    return new SplittableRandom(file.file().hashCode()).nextLong(DAY_MS);
+  static boolean isDue(String file, long lastMs, long nowMs) {
+    return waitMs(file, lastMs) <= nowMs - lastMs;
+  }
+
+  private static long waitMs(String file, long lastMs) {
+    return Math.floorMod(new SplittableRandom(file.hashCode()).nextLong(DAY_MS) - lastMs, DAY_MS);
   }
 }

@@ -4,9 +4,11 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.backup.BackupManifest.Span;
+import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.records.RecordSpan;
 import io.tallyhall.storage.records.RecordTally;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,7 +53,7 @@ record Slice(String file, long fileBytes, Span span) {
                   span -> span.fromMs() <= has.fromMs() && has.throughMs() <= span.throughMs())) {
         within.add(slice);
       } else if (!shared.isEmpty()) {
-        List<byte[]> chunks = folder.read(slice.file);
+        List<byte[]> chunks = slice.read(folder);
         shared.forEach(span -> within.addAll(slice.within(span, chunks)));
       }
     }
@@ -74,6 +76,17 @@ record Slice(String file, long fileBytes, Span span) {
         slices.stream().mapToLong(slice -> slice.records().throughMs()).max().orElseThrow(),
         slices.getFirst().fileBytes,
         slices.stream().map(Slice::span).toList());
+  }
+
+  /** A run that meets damage checks every file, and copies again what it cannot read. */
+  private List<byte[]> read(BackupFolder folder) throws IOException {
+    try {
+      return folder.read(file);
+    } catch (DamagedException | InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new DamagedException(file + " cannot be read: " + e.getMessage());
+    }
   }
 
   RecordSpan records() {

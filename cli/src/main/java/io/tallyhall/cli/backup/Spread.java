@@ -8,27 +8,49 @@ import io.tallyhall.node.backup.BackupRequest.Move;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /**
- * The moves that give every node about as many bytes of keys. Each range, from the largest down,
- * goes to the emptiest nodes that lie apart.
+ * The moves that give every node about as many bytes of keys on its disk, and of limits and holds
+ * in its heap. Each range, from the largest down, goes to the emptiest nodes that lie apart.
  */
 final class Spread {
   /** Moves that relieve the fullest node by less than this are not worth their time. */
   private static final double LEAST_GAIN = 0.05;
 
+  /** A full heap stops a restore, and there is less of it to spare than of a disk. */
+  private static final double WEIGHT_OF_STATE = 4;
+
+  /** Less than this fits any heap, so it has less say. */
+  private static final long SLIGHT_STATE_BYTES = 256 << 10;
+
+  /** Each as a share of the whole backup's. */
+  private record Load(double keys, double state) {
+    static final Load NONE = new Load(0, 0);
+
+    Load plus(Load other) {
+      return new Load(keys + other.keys, state + other.state);
+    }
+
+    /** How much the two get in each other's way on one node. */
+    double beside(Load other) {
+      return keys * other.keys + WEIGHT_OF_STATE * state * other.state;
+    }
+  }
+
   private final SortedMap<String, Layout> nodes;
-  private final Map<String, Long> bytesOn = new TreeMap<>();
+  private final Map<String, Load> loadOn = new TreeMap<>();
 
   private Spread(SortedMap<String, Layout> nodes) {
     this.nodes = nodes;
-    nodes.keySet().forEach(node -> bytesOn.put(node, 0L));
+    nodes.keySet().forEach(node -> loadOn.put(node, Load.NONE));
   }
 
   /**
@@ -37,24 +59,37 @@ final class Spread {
    * @param nodes those that take replicas; a range with a voter elsewhere stays where it is
    */
   static List<List<Move>> of(
-      SortedMap<String, Layout> nodes, List<LedRange> ranges, ToLongFunction<LedRange> bytesIn) {
+      SortedMap<String, Layout> nodes,
+      List<LedRange> ranges,
+      ToLongFunction<LedRange> keysIn,
+      ToLongFunction<LedRange> stateIn) {
+    double keys = Math.max(1, ranges.stream().mapToLong(keysIn).sum());
+    double state = Math.max(SLIGHT_STATE_BYTES, ranges.stream().mapToLong(stateIn).sum());
+    Map<LedRange, Load> loads = new HashMap<>();
+    ranges.forEach(
+        it ->
+            loads.put(
+                it, new Load(keysIn.applyAsLong(it) / keys, stateIn.applyAsLong(it) / state)));
+    Function<LedRange, Load> loadOf = range -> loads.getOrDefault(range, Load.NONE);
     Spread now = new Spread(nodes);
-    ranges.forEach(range -> now.add(range.voters(), bytesIn.applyAsLong(range)));
+    ranges.forEach(range -> now.add(range.voters(), loadOf.apply(range)));
 
     Spread planned = new Spread(nodes);
     List<List<Move>> moves = new ArrayList<>();
     Comparator<LedRange> fixedThenLargest =
         Comparator.comparing(planned::mayMove)
-            .thenComparingLong(range -> -bytesIn.applyAsLong(range));
+            .thenComparingDouble(loadOf.andThen(it -> -it.beside(it))::apply);
     for (LedRange range : ranges.stream().sorted(fixedThenLargest).toList()) {
-      long bytes = bytesIn.applyAsLong(range);
-      boolean stays = bytes == 0 || !planned.mayMove(range);
-      List<String> voters = stays ? range.voters() : planned.emptiestApart(range.voters());
-      planned.add(voters, bytes);
+      Load load = loadOf.apply(range);
+      boolean stays = load.equals(Load.NONE) || !planned.mayMove(range);
+      List<String> voters = stays ? range.voters() : planned.emptiestApart(range.voters(), load);
+      planned.add(voters, load);
       moves.add(planned.movesTo(voters, range));
     }
     moves.removeIf(List::isEmpty);
-    return planned.most() < (1 - LEAST_GAIN) * now.most() ? moves : List.of();
+    return planned.relieves(now, Load::keys) || planned.relieves(now, Load::state)
+        ? moves
+        : List.of();
   }
 
   /** A replica stays in its zone if it can, or the cluster would undo the step between. */
@@ -75,12 +110,12 @@ final class Spread {
   /**
    * Nodes that were given the same ranges stay equally full, so they go on being chosen together.
    */
-  private List<String> emptiestApart(List<String> voters) {
+  private List<String> emptiestApart(List<String> voters, Load load) {
     List<String> chosen = new ArrayList<>();
     Comparator<String> better =
         Comparator.comparingLong((String node) -> sharing(Layout::host, node, chosen))
             .thenComparingLong(node -> sharing(Layout::zone, node, chosen))
-            .thenComparingLong(this::bytesOn)
+            .thenComparingDouble(node -> load.beside(loadOn.getOrDefault(node, Load.NONE)))
             .thenComparing(node -> !voters.contains(node));
     while (chosen.size() < voters.size()) {
       chosen.add(
@@ -101,15 +136,15 @@ final class Spread {
         && range.voters().stream().distinct().count() == range.voters().size();
   }
 
-  private void add(List<String> voters, long bytes) {
-    voters.forEach(node -> bytesOn.computeIfPresent(node, (_, before) -> before + bytes));
+  private void add(List<String> voters, Load load) {
+    voters.forEach(node -> loadOn.computeIfPresent(node, (_, before) -> before.plus(load)));
   }
 
-  private long bytesOn(String node) {
-    return bytesOn.getOrDefault(node, 0L);
+  private boolean relieves(Spread other, ToDoubleFunction<Load> part) {
+    return most(part) < (1 - LEAST_GAIN) * other.most(part);
   }
 
-  private long most() {
-    return Collections.max(bytesOn.values());
+  private double most(ToDoubleFunction<Load> part) {
+    return loadOn.values().stream().mapToDouble(part).max().orElseThrow();
   }
 }

@@ -2,6 +2,7 @@ package io.tallyhall.cli.backup;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.cli.backup.BackupManifest.Image;
 import io.tallyhall.cli.backup.BackupManifest.LaterImage;
 import io.tallyhall.cli.backup.BackupManifest.LogEntry;
 import io.tallyhall.cli.backup.BackupManifest.Part;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +34,11 @@ import org.jspecify.annotations.Nullable;
  * the copies tile however many split or merge meanwhile. Used by one thread.
  */
 final class StretchCopier {
-  /** What the stretches of one run share. */
+  /**
+   * What the stretches of one run share.
+   *
+   * @param laggards null unless the run may leave a range as the folder has it
+   */
   record Run(
       ClusterAccess cluster,
       ReplicaMap map,
@@ -41,6 +47,7 @@ final class StretchCopier {
       SourceSlots slots,
       Bounds share,
       boolean salvage,
+      @Nullable Laggards laggards,
       long startedMs,
       AtomicInteger partsDone,
       Consumer<String> out) {}
@@ -51,6 +58,12 @@ final class StretchCopier {
   /** Ranges that have a majority elect within this. */
   private static final long ELECTIONS_MS = 5_000;
 
+  /** After a longer pause of the rounds, a term and an index show nothing. */
+  private static final long SAME_TERM_MS = 30_000;
+
+  /** A round waits so long for leaders. A range that has none by then is in the next round. */
+  private static final long LEADERLESS_MS = 1_500;
+
   private final Run run;
   private final ClusterAccess cluster;
   private final ReplicaMap map;
@@ -59,6 +72,7 @@ final class StretchCopier {
   private final RandomGenerator random;
   private final List<Part> parts = new ArrayList<>();
   private final List<Slice> records = new ArrayList<>();
+  private final Set<Bounds> withHolds = new HashSet<>();
 
   /** By node, since when it has given no barrier that it was asked for. */
   private final Map<String, Long> stalledSinceMs = new HashMap<>();
@@ -124,18 +138,56 @@ final class StretchCopier {
       if (part.source() == Source.WHOLE && part.bounds().endsInASplitHome()) {
         Position home = part.bounds().last().firstOfWorkspace();
         try {
-          LaterImage again = run.salvage() ? imageAt(home, 0) : map.retrying(n -> imageAt(home, n));
+          LaterImage again =
+              run.salvage() ? imageAt(home, 0) : map.retrying(patienceMs(), n -> imageAt(home, n));
           if (again.timeMs() >= part.timeMs()) {
             parts.set(i, part.with(again));
           }
         } catch (ClusterAccess.Unavailable e) {
           // A salvage keeps what it has.
           if (!run.salvage()) {
-            throw cannotCopy(home, e);
+            parts.set(i, leaveBehind(part.bounds(), e));
           }
         }
       }
     }
+  }
+
+  /**
+   * Once every home is copied again. A hold that is in these images too was open all the while, so
+   * the first images' usage has left it its room.
+   */
+  void copyHoldsAgain() throws IOException {
+    for (int i = 0; i < parts.size(); i++) {
+      Bounds bounds = parts.get(i).bounds();
+      Position first = bounds.first();
+      if (parts.get(i).source() == Source.WHOLE
+          && withHolds.contains(bounds)
+          && !first.equals(first.firstOfWorkspace())) {
+        parts.set(
+            i,
+            parts
+                .get(i)
+                .withLaterHolds(imagesOf(ReplicaCopier.upTo(bounds, Bounds.ofWorkspace(first)))));
+      }
+    }
+  }
+
+  /** As many as can be had soon. Without them, a restore may have to name the workspace. */
+  private List<Image> imagesOf(Bounds slice) throws IOException {
+    List<Image> images = new ArrayList<>();
+    try {
+      while (images.isEmpty() || !images.getLast().bounds().contains(slice.last())) {
+        Position next = images.isEmpty() ? slice.first() : images.getLast().bounds().last().next();
+        images.add(map.retrying(ELECTIONS_MS, n -> imageAt(next, n)).image());
+      }
+    } catch (ClusterAccess.Unavailable e) {
+      run.out()
+          .accept(
+              "warning: the holds at %s could not be read again: %s"
+                  .formatted(slice.first(), e.getMessage()));
+    }
+    return images;
   }
 
   private LaterImage imageAt(Position home, int attempt) throws IOException {
@@ -177,15 +229,48 @@ final class StretchCopier {
     int turn = run.partsDone().get();
     try {
       return map.retrying(
+          patienceMs(),
           attempt -> {
+            Laggards laggards = run.laggards();
+            if (laggards != null
+                && (laggards.shareAWorkspaceWith(first) || isLeaderless(first, attempt))) {
+              return laggards.add(rangeFrom(first));
+            }
             boolean settled = attempt > 0 && cluster.millis() - run.startedMs() >= ELECTIONS_MS;
             return run.salvage() && settled && !canBeWhole(first)
                 ? salvage(first)
                 : copyWhole(first, turn, attempt);
           });
     } catch (ClusterAccess.Unavailable e) {
-      throw cannotCopy(first, e);
+      return leaveBehind(rangeFrom(first), e);
     }
+  }
+
+  private long patienceMs() {
+    long timeoutMs = cluster.timeout().toMillis();
+    return run.laggards() == null ? timeoutMs : Math.min(timeoutMs, ELECTIONS_MS);
+  }
+
+  private boolean isLeaderless(Position first, int attempt) {
+    return attempt > 0
+        && cluster.millis() - run.startedMs() >= LEADERLESS_MS
+        && map.findLeader(first).isEmpty();
+  }
+
+  private Bounds rangeFrom(Position first) {
+    return ReplicaCopier.upTo(map.untilNextRange(first), stretch);
+  }
+
+  private Part leaveBehind(Bounds range, ClusterAccess.Unavailable cause) throws IOException {
+    Laggards laggards = run.laggards();
+    if (laggards == null) {
+      throw cannotCopy(range.first(), cause);
+    }
+    run.out()
+        .accept(
+            "warning: cannot copy the range at %s: %s"
+                .formatted(range.first(), cause.getMessage()));
+    return laggards.add(range);
   }
 
   private IOException cannotCopy(Position first, ClusterAccess.Unavailable e) {
@@ -226,17 +311,18 @@ final class StretchCopier {
     boolean alone = map.replicasAt(first).size() == 1;
     String node = takeSource(first, leader, turn, attempt);
     Bounds rest = new Bounds(first, stretch.last());
+    boolean goesOn = goesOn(leader, first);
     var open =
         new BackupRequest.Open(
             random.nextLong(),
             barrier.range(),
             rest,
             barrier.index(),
-            run.copier().wantedSinceMs(rest),
+            run.copier().wantedSinceMs(rest, goesOn),
             false);
     ReplicaCopier.Copy copy;
     try {
-      copy = run.copier().copy(node, open);
+      copy = run.copier().copy(node, open, goesOn);
     } finally {
       run.slots().giveBack(node);
     }
@@ -267,6 +353,25 @@ final class StretchCopier {
         Source.WHOLE,
         knowsTerm ? new LogEntry(leader.info().lastTerm(), barrier.index()) : null,
         false);
+  }
+
+  /**
+   * A range that goes back to an old disk elects a leader. That may get the same term again, but
+   * takes a while to reach the same index.
+   */
+  private boolean goesOn(Replica leader, Position first) {
+    Part old = earlier.partAt(first);
+    LogEntry reached = old == null ? null : old.reached();
+    return old != null
+        && reached != null
+        && old.bounds()
+            .covers(ReplicaCopier.upTo(new Bounds(first, stretch.last()), leader.info().bounds()))
+        // What has split off since goes on from the same log.
+        && map.findLeader(old.bounds().first())
+            .map(Replica::info)
+            .filter(it -> it.lastTerm() == reached.term() && it.lastIndex() >= reached.index())
+            .isPresent()
+        && map.timeMs().orElseThrow() - old.timeMs() < SAME_TERM_MS;
   }
 
   /** A range that cannot read its stored state has only that of its last checkpoint to give. */
@@ -384,9 +489,7 @@ final class StretchCopier {
     if (failure != null) {
       throw failure;
     }
-    return old == null
-        ? new Part(wanted, Source.LOST, 0, 0, null, null, false, null, null)
-        : old.asEarlierBackupOf(wanted);
+    return old == null ? Part.lost(wanted) : old.asEarlierBackupOf(wanted);
   }
 
   /** Keys that a disk fails to read are given up only once that has lasted. */
@@ -395,7 +498,7 @@ final class StretchCopier {
     if (survivor.info().lostKeys()) {
       waitForKeysOf(survivor.node());
     }
-    ReplicaCopier.Copy copy = run.copier().copy(survivor.node(), open);
+    ReplicaCopier.Copy copy = run.copier().copy(survivor.node(), open, false);
     if (copy.sourceIsDamaged()) {
       waitForKeysOf(survivor.node());
     } else {
@@ -428,6 +531,9 @@ final class StretchCopier {
       ReplicaCopier.Copy copy, Source source, @Nullable LogEntry reached, boolean cutLog) {
     records.addAll(copy.records());
     missedKeys += copy.missedKeys();
+    if (copy.hasHolds()) {
+      withHolds.add(copy.bounds());
+    }
     forgottenThroughMs = Math.max(forgottenThroughMs, copy.forgottenThroughMs());
     return new Part(
         copy.bounds(),
@@ -437,6 +543,7 @@ final class StretchCopier {
         copy.image(),
         reached,
         cutLog,
+        null,
         null,
         null);
   }

@@ -62,6 +62,22 @@ record VerifiedRecords(List<Slice> slices, boolean sourceLacksKeys, long missedK
         made.slices, lacksKeys(source, claimed, export.forgottenThroughMs()), missed);
   }
 
+  /** A range that has gone back in time has lost the last of its keys, if it has lost any. */
+  static boolean lacksTheNewest(ExportReader export, EarlierBackup earlier, Bounds bounds)
+      throws IOException {
+    for (long timeMs : earlier.timesOfNewestKeys(bounds)) {
+      Map<Long, RecordTally> held =
+          byWindow(
+              earlier.proven(new RecordSpan(bounds, timeMs, timeMs)).stream().map(Slice::tally));
+      Map<Long, RecordTally> source =
+          byWindow(export.scan(timeMs, timeMs + 1, timeMs).source().stream());
+      if (lacksKeys(source, held, export.forgottenThroughMs())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Of only the records that ended since the last backup. */
   static VerifiedRecords copyNew(
       ExportReader export, EarlierBackup earlier, Bounds bounds, long timeMs) throws IOException {

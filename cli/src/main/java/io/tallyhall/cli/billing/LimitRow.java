@@ -2,6 +2,7 @@ package io.tallyhall.cli.billing;
 
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
 import static java.time.format.DateTimeFormatter.ISO_OFFSET_DATE_TIME;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.Field;
@@ -176,6 +177,28 @@ public record LimitRow(
   public Request.PutLimit toPut(@Nullable Long ifVersion) {
     return new Request.PutLimit(workspace, name, spec, limit, ifVersion, 0, replace, "")
         .omitting(omitted);
+  }
+
+  /** Whether it replaces a limit and names no meter, which a PUT takes for the limit's name. */
+  public boolean mayLoseItsMeter() {
+    return replace && omitted.has(Field.METER);
+  }
+
+  /**
+   * As an import would send it to a workspace with that zone, where its name has that limit.
+   *
+   * @param ownZone null if the workspace has none
+   */
+  public LimitRow sentTo(@Nullable String ownZone, @Nullable LimitSpec live) {
+    LimitSpec sent = live != null && mayLoseItsMeter() ? spec.withMeter(live.meter()) : spec;
+    if (anchorWithoutZone != null && needsAZone()) {
+      String zone = live != null && !replace ? live.timeZone() : requireNonNullElse(ownZone, "UTC");
+      OffsetDateTime start = anchorWithoutZone.in(knownZone(zone), "anchor");
+      sent =
+          sent.withCalendar(
+              LimitSpec.zoneOf(spec.period(), start), start.toInstant().toEpochMilli());
+    }
+    return new LimitRow(place, workspace, name, limit, sent, replace, omitted, null);
   }
 
   /** This row, allowed to replace a limit. */

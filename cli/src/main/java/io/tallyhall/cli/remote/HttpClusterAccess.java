@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.cli.backup.Backup;
 import io.tallyhall.cli.backup.ClusterAccess;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
@@ -171,7 +172,7 @@ final class HttpClusterAccess implements ClusterAccess {
   /** Otherwise whichever address answers first would choose what is copied or restored. */
   private void requireOneCluster() throws IOException {
     List<String> given = endpoints.bestFirst();
-    if (given.size() == 1) {
+    if (given.size() == 1 && !followsMembers) {
       return;
     }
     long meant = cluster();
@@ -187,7 +188,12 @@ final class HttpClusterAccess implements ClusterAccess {
             // It is asked again with each listing.
           }
         });
-    if (clusters.values().stream().anyMatch(id -> id != meant)) {
+    if (Set.copyOf(clusters.values()).size() == 1 && !clusters.containsValue(meant)) {
+      String problem = "--url now leads to another cluster than when this command began";
+      throw clusters.size() == given.size()
+          ? new Backup.WrongFolder(problem + "; name an empty folder")
+          : new IOException(problem);
+    } else if (clusters.values().stream().anyMatch(id -> id != meant)) {
       var groups = clusters.keySet().stream().collect(Collectors.groupingBy(clusters::get));
       throw new IOException(
           "--url leads to more than one cluster, so give only the addresses of the one that you mean: "

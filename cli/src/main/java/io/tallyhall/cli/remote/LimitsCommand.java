@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tallyhall.api.Field;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.cli.billing.CsvExport;
 import io.tallyhall.cli.billing.LimitFile;
@@ -64,17 +63,12 @@ public final class LimitsCommand {
   private static ObjectNode bodyOf(Api api, LimitRow row) throws IOException {
     ZoneId zone = row.needsAZone() ? WorkspaceCalendar.of(api, row.workspace()).zoneFor(row) : null;
     ObjectNode body = Api.JSON.valueToTree(row.toFields(zone));
-    if (mayLoseItsMeter(row)) {
+    if (row.mayLoseItsMeter()) {
       String path = Api.limitPath(row.workspace(), row.name());
       JsonNode live = Api.unless(() -> api.get(path), "not_found");
       body.put("meter", live == null ? row.name() : live.path("meter").asText());
     }
     return body.remove(List.of("workspace", "name"));
-  }
-
-  /** A PUT takes a missing meter for the limit's name, and with `replace` nothing objects. */
-  private static boolean mayLoseItsMeter(LimitRow row) {
-    return row.replace() && row.omitted().has(Field.METER);
   }
 
   private static JsonNode put(Api api, LimitRow row, ObjectNode body) throws IOException {

@@ -167,7 +167,8 @@ public final class RestoreCommand extends RemoteCommand {
 
   @Override
   boolean succeeded(JsonNode answer) {
-    return acceptGuesses || answer.path("undetermined").isEmpty();
+    return answer.path("damaged_backups").isEmpty()
+        && (acceptGuesses || answer.path("undetermined").isEmpty());
   }
 
   @Override
@@ -189,6 +190,10 @@ public final class RestoreCommand extends RemoteCommand {
       if (answer.path("generations").size() > 1) {
         out.println("The folder has these backups, of which --before picks one:");
         TextTable.print(out, answer.path("generations"), "complete_until", "nothing_after");
+      }
+      if (!answer.path("damaged_backups").isEmpty()) {
+        out.println("These earlier backups are damaged:");
+        TextTable.print(out, answer.path("damaged_backups"), "complete_until", "problem");
       }
     } else if (!answer.path("parts_left").isEmpty()) {
       out.println(
@@ -218,7 +223,10 @@ public final class RestoreCommand extends RemoteCommand {
       TextTable.print(out, answer.path("overage"), "workspace", "name", "period_start", "overage");
     }
     showCount(answer.path("lost_holds"), "open holds that are lost, and get too_old", out);
-    showCount(answer.path("ended_holds"), "holds that no longer fit their limits, and expire", out);
+    showCount(
+        answer.path("ended_holds"),
+        "holds whose room was spent during the backup, and that expire",
+        out);
     if (!skipped.isEmpty()) {
       out.println("left out as damaged: " + TextTable.text(skipped));
       out.println("until those keys would have expired, a new key there needs first_sent_at");
@@ -249,7 +257,7 @@ public final class RestoreCommand extends RemoteCommand {
     BackupCommands.showSalvaged(backup, out);
     if (!answer.path("unsure_usage").isEmpty()) {
       out.println(
-          "The usage of these periods may be too low, unless --work has all of their work:");
+          "The usage of these periods may be too low, unless --work has all of their work. A window may count commits for too long or too short a time:");
       TextTable.print(
           out, answer.path("unsure_usage"), "workspace", "name", "period_start", "period_end");
     }

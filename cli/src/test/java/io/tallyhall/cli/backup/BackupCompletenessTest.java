@@ -81,7 +81,8 @@ class BackupCompletenessTest extends LoadedCluster {
                         true,
                         false,
                         0,
-                        0)
+                        0,
+                        false)
                     : reply));
     runLoad(300);
     backUp(source);

@@ -7,6 +7,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cluster.admin.AdminRequest;
@@ -94,7 +96,14 @@ class BackupRoundsTest extends LoadedCluster {
             (_, reply) ->
                 reply instanceof BackupReply.Opened it
                     ? new BackupReply.Opened(
-                        it.bounds(), it.timeMs(), it.nextSinceMs() + 3_000, true, false, 0, 0)
+                        it.bounds(),
+                        it.timeMs(),
+                        it.nextSinceMs() + 3_000,
+                        true,
+                        false,
+                        0,
+                        0,
+                        false)
                     : reply));
     runLoad(300);
     source.pause(3_000);
@@ -236,5 +245,120 @@ class BackupRoundsTest extends LoadedCluster {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Test
+  void aRoundKeepsNoKeyThatItsClusterHasLostWithItsUsage() throws IOException {
+    MemoryAccess rewound = source.copyForATrial(7);
+    rounds.take(source);
+    source.ask(Decide.charge("quiet", "lost", tokens(1)));
+    rounds.take(source);
+    rounds.take(source);
+    assertThat(keysInFolder()).contains(Position.of("quiet", "lost"));
+    rewound.pause(Math.max(0, source.millis() - rewound.millis()) + 1_000);
+    rounds.take(rewound);
+    assertThat(keysInFolder()).isNotEmpty().doesNotContain(Position.of("quiet", "lost"));
+  }
+
+  @Test
+  void aRangeWithoutALeaderHoldsUpOnlyItsOwnWorkspaces() throws IOException {
+    RestoreRig rig = new RestoreRig(5);
+    MemoryAccess five = rig.source;
+    for (String workspace : List.of("torn", "well")) {
+      five.ask(CheckedLoad.put(workspace, CheckedLoad.METER, PeriodKind.MONTH, 1_000));
+    }
+    rig.splitOnto("torn", List.of("n0", "n1", "n2"), List.of("n2", "n3", "n4"));
+    rig.splitOnto("well", List.of("n0", "n1", "n2"), List.of("n0", "n1", "n2"));
+    five.ask(Decide.charge("torn", "before", tokens(7)));
+    rounds.take(five);
+
+    five.cutPower("n3");
+    five.cutPower("n4");
+    five.pause(3_000);
+    five.ask(Decide.charge("well", "after", tokens(5)));
+    long nowMs = rig.nowMs();
+
+    assertThat(rounds.take(five).stretchesBehind()).isPositive();
+    assertThat(rounds.standing().orElseThrow().completeUntilMs()).isLessThan(nowMs - 3_000);
+    MemoryAccess copy = rig.newCluster(0);
+    assertThat(Restore.run(copy, folder, _ -> {}).unsureUsage()).isEmpty();
+    assertThat(RestoreRig.figures(copy, "well", nowMs)).containsExactly(5L, 0L, 0L);
+    assertThat(RestoreRig.figures(copy, "torn", nowMs)).containsExactly(7L, 0L, 0L);
+
+    five.start("n3");
+    five.start("n4");
+    five.pause(10_000);
+    assertThat(rounds.take(five).stretchesBehind()).isZero();
+    assertThat(rounds.dueProof().orElseThrow().run(five)).isZero();
+  }
+
+  @Test
+  void theExportsOfAKilledCommandGiveWayToItsSuccessors() throws IOException {
+    rounds.take(source);
+    for (String node : source.names) {
+      var replica =
+          source
+              .call(node, new BackupRequest.Inventory(), BackupReply.Inventory.class)
+              .replicas()
+              .getFirst();
+      for (long id = 0; id < 4; id++) {
+        source
+            .cluster
+            .node(node)
+            .backup(
+                new BackupRequest.Open(id, replica.range(), replica.bounds(), 0, 0, false),
+                _ -> {});
+      }
+    }
+    long startMs = source.millis();
+
+    assertThat(rounds.take(source).stretchesBehind()).isZero();
+    assertThat(source.millis() - startMs).isLessThan(10_000);
+  }
+
+  @Test
+  void aFollowerThatCannotFileItsKeysIsPassedOver() throws IOException {
+    runLoad(200);
+    MemoryDisk full = source.diskOf("n2");
+    full.setCapacity(full.usedBytes());
+    long startMs = source.millis();
+
+    backUp(source);
+
+    assertThat(source.millis() - startMs).isLessThan(30_000);
+    full.setCapacity(Long.MAX_VALUE);
+    assertRestores();
+  }
+
+  @Test
+  void damageToAnEarlierBackupIsFoundByACheckAndWithinADay() throws IOException {
+    rounds = roundsKeeping(DAYS.toMillis(2), 0);
+    rounds.take(source);
+    String image = manifest().files().getFirst();
+    rounds.take(source);
+    folder.rot(image, 20);
+
+    assertThat(
+            Restore.check(source, folder, Restore.Options.ONLY_THE_BACKUP, _ -> {})
+                .damagedBackups())
+        .singleElement()
+        .asString()
+        .contains(image);
+    source.cluster.clock().advanceMillis(DAYS.toMillis(1));
+    source.pause(10_000);
+    rounds.take(source);
+    rounds.dueProof().orElseThrow().run(source);
+    assertThat(said).anyMatch(line -> line.contains("earlier backup") && line.contains(image));
+  }
+
+  @Test
+  void aFolderWhoseManifestIsDamagedTakesNoOtherClustersBackup() throws IOException {
+    rounds = roundsKeeping(DAYS.toMillis(1), 0);
+    rounds.take(source);
+    rounds.take(source);
+    folder.rot("backup", 40);
+
+    assertThatThrownBy(() -> rounds.take(new MemoryAccess(3, 9, source.millis())))
+        .isInstanceOf(Backup.WrongFolder.class);
   }
 }

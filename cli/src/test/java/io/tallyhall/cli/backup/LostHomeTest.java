@@ -45,7 +45,7 @@ class LostHomeTest {
     var random = new SplittableRandom(seed);
     long startMs = rig.nowMs();
     List<LoggedChange> changes = putPlans();
-    var customer = new RandomCustomer("w", old, random.split(), seed % 2 == 1);
+    var customer = new RandomCustomer("w", old, random.split(), seed % 2 == 1, false);
     live(customer, random, 2 + random.nextInt(8));
     rig.splitOnto("w", old.names.subList(0, 3), old.names.subList(3, 6));
     customer.note("SPLIT");

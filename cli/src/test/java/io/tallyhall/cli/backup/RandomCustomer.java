@@ -20,10 +20,12 @@ import io.tallyhall.api.ReadPlans;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.api.WorkspaceView;
+import io.tallyhall.cli.billing.LimitRow;
 import io.tallyhall.restore.ChangeLine;
 import io.tallyhall.restore.LoggedChange;
 import io.tallyhall.restore.TakeBackLine;
@@ -68,8 +70,17 @@ final class RandomCustomer extends RandomWorkspace {
     HOLDS,
     STREAMS,
     REFUNDS,
-    LEAVING
+    LEAVING,
+    USERS_HOLDS,
+    NEW_LIMITS
   }
+
+  private static final List<List<Habit>> AWKWARD =
+      List.of(
+          List.of(Habit.USERS_HOLDS, Habit.USERS_HOLDS, Habit.NEW_LIMITS),
+          List.of(Habit.USERS_HOLDS, Habit.USERS_HOLDS, Habit.REFUNDS),
+          List.of(Habit.PLANS, Habit.LIMITS, Habit.LEAVING),
+          List.of(Habit.NEW_LIMITS));
 
   private record Held(Decide reserve, long decidedAtMs, long reported) {}
 
@@ -92,6 +103,7 @@ final class RandomCustomer extends RandomWorkspace {
   private final List<Held> holds = new ArrayList<>();
   private final List<Held> streams = new ArrayList<>();
   private final boolean isBusy;
+  private final boolean isAwkward;
   private final List<String> hiddenHolds = new ArrayList<>();
   private boolean hidesHolds;
   private boolean works = true;
@@ -99,17 +111,28 @@ final class RandomCustomer extends RandomWorkspace {
 
   /**
    * @param isBusy whether it has more habits, overlapping holds, and PUTs of only a size
+   * @param isAwkward whether its habits are among those that go worst together
    */
-  RandomCustomer(String workspace, MemoryAccess cluster, SplittableRandom random, boolean isBusy) {
+  RandomCustomer(
+      String workspace,
+      MemoryAccess cluster,
+      SplittableRandom random,
+      boolean isBusy,
+      boolean isAwkward) {
     super(workspace, cluster, random);
     this.isBusy = isBusy;
 
+    this.isAwkward = isAwkward;
     habits =
-        Stream.concat(
-                Stream.generate(() -> pick(Habit.values())).limit(1 + random.nextInt(4)),
-                Stream.of(Habit.CREDIT, Habit.HOLDS, Habit.PLANS, Habit.LIMITS)
-                    .filter(_ -> isBusy && random.nextBoolean()))
-            .toList();
+        isAwkward
+            ? pick(AWKWARD)
+            : Stream.concat(
+                    Stream.generate(
+                            () -> pick(List.copyOf(EnumSet.range(Habit.PLANS, Habit.LEAVING))))
+                        .limit(1 + random.nextInt(4)),
+                    Stream.of(Habit.CREDIT, Habit.HOLDS, Habit.PLANS, Habit.LIMITS)
+                        .filter(_ -> isBusy && random.nextBoolean()))
+                .toList();
   }
 
   private static Plan plan(String name, LimitSpec spec, long size, boolean itemise) {
@@ -156,6 +179,27 @@ final class RandomCustomer extends RandomWorkspace {
                 hiddenHolds.add(reserve.key());
               }
             });
+  }
+
+  /** Fills a new limit with holds. The last is a long job's, which nobody touches. */
+  void fillWithHolds() {
+    putLimit(NAMES.getFirst(), LimitSpec.of(METER, PeriodKind.YEAR), 2_000);
+    for (int i = 0; i < 19; i++) {
+      hiddenHolds.add(newKey());
+      ask(Decide.reserve(workspace, hiddenHolds.getLast(), tokens(100), LONGEST_HOLD_MS));
+    }
+    ask(Decide.reserve(workspace, newKey(), tokens(100), Rules.MAX_TTL_MS));
+  }
+
+  /** One of those holds ends with no line, and a charge takes its room. */
+  void passRoomOn() {
+    if (!hiddenHolds.isEmpty()) {
+      ask(Decide.release(workspace, hiddenHolds.removeFirst()));
+      Decide call = attributed(Decide.charge(workspace, newKey(), tokens(100)));
+      if (ask(call) instanceof Answer.Allowed it) {
+        logBill(call, call, it.decidedAtMs(), it);
+      }
+    }
   }
 
   /** Earlier periods are empty, and no log says whether the workspace had them. */
@@ -214,6 +258,8 @@ final class RandomCustomer extends RandomWorkspace {
       case STREAMS -> stream();
       case REFUNDS -> refund();
       case LEAVING -> leaveOrReturn();
+      case USERS_HOLDS -> holdForAUser();
+      case NEW_LIMITS -> putAnotherLimit();
     }
   }
 
@@ -260,8 +306,48 @@ final class RandomCustomer extends RandomWorkspace {
     }
   }
 
+  /** Under a limit of the user's own, which a commit can pass. */
+  private void holdForAUser() {
+    if (changes.isEmpty()) {
+      LimitSpec hourly = LimitSpec.of(METER, PeriodKind.HOUR);
+      LimitSpec own = hourly.withPer(parties().getFirst().level());
+      putLimit(NAMES.getFirst(), hourly, 100_000);
+      putLimit(NAMES.getLast(), random.nextBoolean() ? own : own.withAlertAt(30, 60), 800);
+    }
+    holdOrSettle();
+  }
+
+  private void putAnotherLimit() {
+    if (!work.isEmpty()) {
+      putLimit("cap" + changes.size(), LimitSpec.of(METER, PeriodKind.DAY), 50_000);
+    }
+  }
+
+  private void putLimit(String name, LimitSpec spec, long size) {
+    changeLimit(name, new Request.PutLimit(workspace, name, spec, size, null, 0).replacing());
+  }
+
+  /** Work since then could lie on either side of a limit that has no time. */
+  void noteBackup() {
+    note("BACKUP");
+    works = !onlyAddsLimits();
+  }
+
+  /** Whether its changes since the backup can be given as its limits in the end. */
+  boolean onlyAddsLimits() {
+    return habits.equals(List.of(Habit.NEW_LIMITS));
+  }
+
+  List<LimitRow> limitRows() {
+    return cluster.ask(new Request.ListLimits(workspace)) instanceof Answer.Limits all
+        ? all.limits().stream()
+            .map(it -> new LimitRow("a row", workspace, it.name(), it.size(), it.spec(), false))
+            .toList()
+        : List.of();
+  }
+
   private void settle(Held hold) {
-    long percent = pick(40L, 100L, 250L);
+    long percent = pick(40L, 100L, isAwkward ? 700L : 250L);
     Decide commit =
         Decide.commit(
             workspace,
@@ -412,7 +498,8 @@ final class RandomCustomer extends RandomWorkspace {
     if (ask(change) instanceof Answer.Limit limit) {
 
       long timeMs = nowMs();
-      changes.add(new ChangeLine(place(), change, sentAtMs, timeMs, limit.version(), null));
+      long version = isAwkward && habits.contains(Habit.PLANS) ? 0 : limit.version();
+      changes.add(new ChangeLine(place(), change, sentAtMs, timeMs, version, null));
     }
   }
 

@@ -18,6 +18,10 @@ final class RandomRestores {
     return first == 0 ? IntStream.concat(chosen, usual) : chosen;
   }
 
+  static boolean areUsual() {
+    return Integer.getInteger("restore.seed", 0) == 0;
+  }
+
   static boolean isNamed(List<Undetermined> doubts, String name, long startMs, long endMs) {
     return doubts.stream()
         .anyMatch(
@@ -41,6 +45,11 @@ final class RandomRestores {
 
   void count(String what) {
     counts.merge(what, 1, Integer::sum);
+  }
+
+  double shareOf(String what) {
+    return counts.getOrDefault(what, 0)
+        / (double) counts.values().stream().mapToInt(it -> it).sum();
   }
 
   void show() {

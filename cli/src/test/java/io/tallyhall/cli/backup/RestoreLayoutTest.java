@@ -101,11 +101,26 @@ class RestoreLayoutTest {
             .mapToObj(id -> new LedRange(id, Bounds.ALL, List.of("a1", "b1", "c1")))
             .toList();
 
-    List<List<BackupRequest.Move>> plan = Spread.of(nodes, ranges, _ -> 100);
+    List<List<BackupRequest.Move>> plan = Spread.of(nodes, ranges, _ -> 100, _ -> 100);
 
     assertThat(plan.stream().flatMap(List::stream))
         .isNotEmpty()
         .allMatch(move -> move.from().charAt(0) == move.to().charAt(0));
+  }
+
+  @Test
+  void theNodesOfTheRangeWithMostKeysGetTheirShareOfWorkspacesToo() {
+    SortedMap<String, Layout> nodes = new TreeMap<>();
+    List<String> names = List.of("a", "b", "c", "d", "e", "f");
+    names.forEach(name -> nodes.put(name, new Layout("", name, true, false, List.of())));
+    List<LedRange> ranges =
+        LongStream.range(0, 24)
+            .mapToObj(id -> new LedRange(id, Bounds.ALL, names.subList(0, 3)))
+            .toList();
+
+    var plan = Spread.of(nodes, ranges, range -> range.range() == 0 ? 30_000 : 100, _ -> 100_000);
+
+    assertThat(plan).hasSizeBetween(12, 13);
   }
 
   private long keysOn(MemoryAccess copy, String node) throws IOException {

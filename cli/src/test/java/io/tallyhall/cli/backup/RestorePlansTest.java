@@ -5,6 +5,7 @@ import static io.tallyhall.cli.backup.CheckedLoad.tokens;
 import static io.tallyhall.cli.backup.RestoreRig.billing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
@@ -21,15 +22,20 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.api.WorkspaceView;
+import io.tallyhall.cli.billing.LimitRow;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.platform.Zones;
 import io.tallyhall.restore.LoggedChange;
 import io.tallyhall.restore.PlanLine;
 import io.tallyhall.restore.TakeBackLine;
 import io.tallyhall.restore.WorkLine;
 import io.tallyhall.restore.WorkspaceLine;
+import io.tallyhall.server.runtime.JdkZones;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -387,5 +393,66 @@ class RestorePlansTest extends LoggedCluster {
         new WorkspaceLine(
             change.action().toString(), change, sentAtMs, rig.nowMs(), version, planVersion));
     source.pause(1_500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aPutWithoutAVersionThatAPlanHasUndoneIsNotMadeAgain(boolean logsThePlan) throws IOException {
+    putPlan("small", 300, false);
+    logsAnswers = false;
+    changeCalmly(put(PeriodKind.MONTH, 1_000));
+    putWorkspace(EDIT.onPlan("small"), null);
+    rig.backUp(false);
+    spend(Op.RECORD, 500);
+    log.removeIf(line -> !logsThePlan && line instanceof WorkspaceLine);
+
+    assertSame(logsThePlan ? restore(logs()) : restoreNamed(logs()));
+  }
+
+  @Test
+  void aNewLimitWithoutATimeHasCountedNoneOfTheBackupsWork() throws IOException {
+    changeCalmly(put(PeriodKind.MONTH, 10_000));
+    spend(Op.CHARGE, 1);
+    spend(Op.CHARGE, 900);
+    rig.backUp(false);
+    List<LimitRow> rows =
+        List.of(
+            new LimitRow("", "acme", METER, 10_000, LimitSpec.of(METER, PeriodKind.MONTH), false),
+            new LimitRow("", "acme", "cap", 100, LimitSpec.of(METER, PeriodKind.DAY), false));
+    MemoryAccess copy = restore(new Restore.Options(work, rows, false, Zones.UTC_ONLY));
+    copy.ask(Request.Decide.refund("acme", "k2", Amounts.NONE));
+
+    assertThat(bills(copy, rig.nowMs(), row -> row.name().equals("cap")))
+        .containsExactly(List.of(100L, 0L, 0L));
+  }
+
+  @Test
+  void aRowsAnchorIsReadInItsWorkspacesZone() throws IOException {
+    RestoreRig zoned = new RestoreRig(3, new JdkZones());
+    var edit = EDIT.inZone("Asia/Tokyo");
+    zoned.source.ask(
+        new WorkspaceChange("acme", new WorkspaceChange.Put(edit, null), ChangeTerms.of(0)));
+    zoned.backUp(false);
+    LimitRow row =
+        LimitRow.parse(
+            "",
+            Map.of(
+                "workspace",
+                "acme",
+                "name",
+                METER,
+                "limit",
+                "5",
+                "period",
+                "month",
+                "anchor",
+                "2020-01-15"),
+            "");
+    MemoryAccess copy = new MemoryAccess(3, 2, zoned.source.millis(), new JdkZones());
+    zoned.restore(copy, new Restore.Options(List.of(), List.of(row), false, new JdkZones()));
+
+    var limits = (Answer.Limits) copy.ask(new Request.ListLimits("acme"));
+    assertThat(limits.limits().getFirst().spec().anchorMs())
+        .isEqualTo(Instant.parse("2020-01-14T15:00:00Z").toEpochMilli());
   }
 }

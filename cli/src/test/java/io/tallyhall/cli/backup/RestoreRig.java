@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.fake.MemoryDisk;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A cluster in memory, its backup, and new clusters to restore that into. */
 final class RestoreRig {
@@ -49,6 +52,20 @@ final class RestoreRig {
     var answer = (Answer.Usage) cluster.ask(new Request.ReadUsage(workspace, atMs));
     LimitUsage usage = answer.limits().getFirst();
     return List.of(usage.used(), usage.held(), usage.overage());
+  }
+
+  /** A key of the workspace that lies in that range. */
+  static String keyIn(AdminReply.RangeInfo range, String workspace, String prefix) {
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> prefix + i)
+        .filter(
+            key -> {
+              String position = Position.of(workspace, key).toString();
+              return range.first().compareTo(position) <= 0
+                  && position.compareTo(range.last()) <= 0;
+            })
+        .findFirst()
+        .orElseThrow();
   }
 
   long nowMs() {

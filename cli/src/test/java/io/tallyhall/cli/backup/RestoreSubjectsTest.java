@@ -338,4 +338,50 @@ class RestoreSubjectsTest {
     assertThatThrownBy(() -> restore(RestoreRig.billing(List.of(line("k", 5, Op.CHARGE)))))
         .hasMessageContaining("the subject of the line of k");
   }
+
+  @Test
+  void aCommitsExcessTakesNoRoomOfLaterWorkAcrossAnotherLimitsRaise() throws IOException {
+    rig.backUp(false);
+    long startMs = rig.nowMs();
+    var raise =
+        new Request.PutLimit(
+            "acme", "workspace", LimitSpec.of("tokens", PeriodKind.YEAR), 20_000, null, 0);
+    List<WorkLine> work =
+        List.of(
+            new WorkLine("", "acme", "stream", tokens(100), startMs, Op.COMMIT).by(ANN),
+            new WorkLine("", "acme", "other", tokens(90), startMs + 4_000, Op.CHARGE).by(ANN));
+    MemoryAccess copy =
+        restore(
+            RestoreRig.billing(work)
+                .withChanges(List.of(new ChangeLine("", raise, startMs + 2_000, 2, null))));
+    assertThat(figures(copy, ANN)).containsExactly(100L, 100L, 0L, 90L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {30, 50})
+  void aRefundBesideAHoldIsNamedIfAThresholdMayHaveBeenReached(long held) throws IOException {
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.YEAR).withPer(Per.SUBJECT).withAlertAt(80);
+    source.ask(new Request.PutLimit("acme", "subject", spec, 100, null, 0));
+    rig.backUp(false);
+    long startMs = rig.nowMs();
+    List<WorkLine> work =
+        List.of(
+            new WorkLine("", "acme", "stream", tokens(held), startMs, Op.COMMIT).by(ANN),
+            new WorkLine("", "acme", "failed", tokens(40), startMs + 1, Op.CHARGE).by(ANN),
+            new WorkLine("", "acme", "failed", tokens(40), startMs + 2, Op.REFUND));
+    assertThat(Restore.check(source, rig.folder, RestoreRig.billing(work), _ -> {}).undetermined())
+        .hasSize(held + 40 >= 80 ? 1 : 0);
+  }
+
+  @Test
+  void aHoldThatRacedALowerOverrideKeepsItsRoom() throws IOException {
+    rig.backUp(false);
+    long timeMs = rig.nowMs() + 1_000;
+    var cut =
+        new LoggedChange.OfOverride("", new SetOverride("acme", ANN, "member", 5L, 1), timeMs);
+    var held = new WorkLine("", "acme", "stream", tokens(9), timeMs + 10, Op.COMMIT).by(ANN);
+    MemoryAccess copy =
+        restore(RestoreRig.billing(List.of(held)).withChanges(List.of(cut)).guessing());
+    assertThat(figures(copy, ANN)).containsExactly(9L, 9L, 0L, 0L);
+  }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -68,5 +69,23 @@ class RestoreWindowsTest {
 
   private static Request charge(String key) {
     return Request.Decide.charge("acme", key, Amounts.of("tokens", 10));
+  }
+
+  @Test
+  void aCommitStaysInTheWindowAsLongAsItMayHaveAndIsNamed() throws IOException {
+    RestoreRig rig = new RestoreRig(3);
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.MINUTE).withSliding(true);
+    rig.source.ask(new Request.PutLimit("acme", "rate", spec, 100, null, 0));
+    rig.backUp(false);
+    long heldMs = rig.nowMs();
+    List<WorkLine> work =
+        List.of(
+            new WorkLine("", "acme", "stream", Amounts.of("tokens", 100), heldMs, Op.COMMIT),
+            new WorkLine("", "acme", "last", Amounts.of("tokens", 0), heldMs + 50_000, Op.CHARGE));
+    MemoryAccess copy = rig.newCluster(80_000);
+    assertThat(rig.restore(copy, RestoreRig.billing(work)).unsureUsage())
+        .extracting(UnsureUsage::name)
+        .containsExactly("rate");
+    assertThat(copy.ask(charge("one more")).status()).isEqualTo(Status.DENIED);
   }
 }

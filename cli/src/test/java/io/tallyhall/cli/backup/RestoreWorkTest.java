@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.RecordKey;
@@ -20,7 +22,6 @@ import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.cli.billing.LimitRow;
-import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.Zones;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A restore that bills the callers' own log. */
@@ -128,8 +130,8 @@ class RestoreWorkTest {
     source.ask(Decide.reserve("acme", "first", tokens(900), 600_000));
     source.ask(Decide.record("acme", "work", tokens(400)));
     source.ask(Decide.release("acme", "first"));
-    String atHome = keyIn(source.ranges("acme").getFirst());
-    String elsewhere = keyIn(source.ranges("acme").getLast());
+    String atHome = RestoreRig.keyIn(source.ranges("acme").getFirst(), "acme", "k");
+    String elsewhere = RestoreRig.keyIn(source.ranges("acme").getLast(), "acme", "k");
     source.ask(Decide.reserve("acme", atHome, tokens(600), 600_000));
     source.onCall =
         (_, request) -> {
@@ -254,16 +256,43 @@ class RestoreWorkTest {
     assertThat(figures(third, "acme", first)).containsExactly(10L, 0L, 0L);
   }
 
-  private static String keyIn(AdminReply.RangeInfo range) {
-    return IntStream.iterate(0, i -> i + 1)
-        .mapToObj(i -> "k" + i)
-        .filter(
-            key -> {
-              String position = Position.of("acme", key).toString();
-              return range.first().compareTo(position) <= 0
-                  && position.compareTo(range.last()) <= 0;
-            })
-        .findFirst()
-        .orElseThrow();
+  @Test
+  void anUncheckedStreamsLineBillsWhatASpoolHadNot() throws IOException {
+    source.pause(2_000);
+    String key = RecordKey.of("stream");
+    List<String> chain = Stream.iterate(key, RecordKey::of).limit(5).toList();
+    chain.subList(0, 4).forEach(each -> source.ask(Decide.record("acme", each, tokens(1))));
+    long nowMs = rig.nowMs();
+    rig.backUp(false);
+    var whole =
+        new WorkLine(
+            "",
+            "acme",
+            key,
+            tokens(64),
+            nowMs,
+            Op.RECORD,
+            true,
+            Amounts.NONE,
+            true,
+            Party.NONE,
+            Labels.NONE);
+    MemoryAccess copy = rig.newCluster(0);
+    rig.restore(copy, billing(List.of(whole)));
+    assertThat(figures(copy, "acme", nowMs)).containsExactly(64L, 0L, 0L);
+    assertThat(copy.ask(Decide.record("acme", chain.getLast(), tokens(60))).status())
+        .isEqualTo(Status.COMMITTED);
+    assertThat(figures(copy, "acme", nowMs)).containsExactly(64L, 0L, 0L);
+  }
+
+  @Test
+  void aLineFromAFastClockMakesNoNewKeyTooOld() throws IOException {
+    rig.backUp(false);
+    MemoryAccess copy = rig.newCluster(0);
+    rig.restore(copy, billing(List.of(line("acme", "fast", 1, rig.nowMs() + 20_000))));
+    copy.pause(1_000);
+    Decide next =
+        Decide.charge("acme", "new", tokens(1)).firstSentAt(copy.cluster.clock().wallMillis());
+    assertThat(copy.ask(next).status()).isEqualTo(Status.ALLOWED);
   }
 }

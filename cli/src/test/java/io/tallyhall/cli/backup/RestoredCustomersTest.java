@@ -3,10 +3,16 @@ package io.tallyhall.cli.backup;
 import static io.tallyhall.cli.backup.RandomRestores.pass;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.node.backup.BackupRequest;
+import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.restore.WorkLine;
 import java.io.IOException;
@@ -37,6 +43,15 @@ class RestoredCustomersTest {
   /** From this seed on, and as far beyond {@link #BUSY}, large holds are in no log. */
   private static final int HIDING = 50_000;
 
+  /**
+   * From this seed up to {@link #HIDING}, customers work while the backup runs, some PUTs have no
+   * version, and some limits come without their times.
+   */
+  private static final int AWKWARD = 20_000;
+
+  /** Over all the usual seeds. A restore that names everything would pass otherwise. */
+  private static final double LEAST_EXACT_SHARE = 0.42;
+
   private static final long MINUTE_MS = 60_000;
 
   private static final RandomRestores COMPARED = new RandomRestores();
@@ -44,6 +59,7 @@ class RestoredCustomersTest {
   private final List<RandomCustomer> customers = new ArrayList<>();
   private final List<String> differences = new ArrayList<>();
   private long backedUpMs;
+  private boolean isAwkward;
 
   static IntStream seeds() {
     return RandomRestores.seeds(
@@ -65,6 +81,10 @@ class RestoredCustomersTest {
             4_059,
             4_135,
             4_168,
+            AWKWARD,
+            AWKWARD + 1,
+            AWKWARD + 2,
+            AWKWARD + 3,
             HIDING,
             HIDING + 1,
             HIDING + 18,
@@ -72,8 +92,10 @@ class RestoredCustomersTest {
   }
 
   @AfterAll
-  static void showWhatWasCompared() {
+  static void enoughWereExact() {
     COMPARED.show();
+    assertThat(COMPARED.shareOf("alike"))
+        .isGreaterThan(RandomRestores.areUsual() ? LEAST_EXACT_SHARE : 0);
   }
 
   @ParameterizedTest
@@ -88,16 +110,20 @@ class RestoredCustomersTest {
     }
     int count = CUSTOMERS_A_SEED * (seed >= BUSY ? 4 : 1);
     int rounds = ROUNDS * (seed >= BUSY ? 2 : 1);
+    isAwkward = seed >= AWKWARD && seed < HIDING;
     for (int i = 0; i < count; i++) {
-      customers.add(new RandomCustomer("w" + seed + "-" + i, old, random.split(), seed >= BUSY));
+      customers.add(
+          new RandomCustomer("w" + seed + "-" + i, old, random.split(), seed >= BUSY, isAwkward));
     }
     run(old, random, rounds, customers.subList(0, count / 2));
     customers
         .subList(0, 3)
         .forEach(it -> old.admin(new AdminRequest.Split(it.workspace, 3, null, 0)));
     MemoryDisk folder = new MemoryDisk(random.split());
+    List<RandomCustomer> full = isAwkward ? workDuringTheBackup(old, random) : List.of();
     Backup.take(old, folder, new Backup.Options(8_000_000, false, 0), random, _ -> {});
-    customers.forEach(customer -> customer.note("BACKUP"));
+    old.onCall = (_, _) -> {};
+    customers.forEach(RandomCustomer::noteBackup);
     backedUpMs = old.cluster.clock().wallMillis();
     boolean hidesHolds = seed % BUSY >= HIDING;
     if (hidesHolds) {
@@ -105,6 +131,7 @@ class RestoredCustomersTest {
     }
     run(old, random, hidesHolds ? rounds / 2 : rounds, customers);
     customers.forEach(RandomCustomer::finish);
+    customers.addAll(full);
     if (hidesHolds) {
       pass(random.nextLong(MINUTE_MS), old);
       customers.forEach(RandomCustomer::releaseHiddenHolds);
@@ -163,6 +190,31 @@ class RestoredCustomersTest {
     assertThat(differences).withFailMessage(() -> String.join("\n", differences)).isEmpty();
   }
 
+  /** Returns more customers, who are at their limits and do nothing after the backup. */
+  private List<RandomCustomer> workDuringTheBackup(MemoryAccess old, SplittableRandom random) {
+    List<RandomCustomer> full = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      full.add(new RandomCustomer("full-" + i, old, random.split(), false, false));
+      old.ask(
+          new WorkspaceChange(
+              "full-" + i,
+              new WorkspaceChange.Put(WorkspaceEdit.NONE.onPlan("large"), null),
+              ChangeTerms.of(0)));
+      old.admin(new AdminRequest.Split("full-" + i, 4, true, 0));
+      full.getLast().fillWithHolds();
+    }
+    old.onCall =
+        (_, request) -> {
+          if (request instanceof BackupRequest.Barrier(Position at)) {
+            full.stream()
+                .filter(it -> Position.home(it.workspace).equals(at.firstOfWorkspace()))
+                .forEach(RandomCustomer::passRoomOn);
+            customers.get(random.nextInt(3)).step();
+          }
+        };
+    return full;
+  }
+
   private static void run(
       MemoryAccess cluster, SplittableRandom random, int rounds, List<RandomCustomer> some) {
     for (int round = 0; round < rounds; round++) {
@@ -181,9 +233,18 @@ class RestoredCustomersTest {
   }
 
   private Restore.Options logs() {
-    return RestoreRig.billing(customers.stream().flatMap(this::workOf).toList())
+    List<RandomCustomer> undated =
+        customers.stream().filter(RandomCustomer::onlyAddsLimits).toList();
+    return new Restore.Options(
+            customers.stream().flatMap(this::workOf).toList(),
+            undated.stream().flatMap(it -> it.limitRows().stream()).toList(),
+            false,
+            Zones.UTC_ONLY)
         .withChanges(
-            customers.stream().flatMap(it -> it.changes.stream()).toList(),
+            customers.stream()
+                .filter(it -> !undated.contains(it))
+                .flatMap(it -> it.changes.stream())
+                .toList(),
             RandomCustomer.CLOCK_ERROR_MS)
         .guessing();
   }

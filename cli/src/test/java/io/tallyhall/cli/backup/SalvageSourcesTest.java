@@ -146,7 +146,7 @@ class SalvageSourcesTest extends LoadedCluster {
             (_, reply) ->
                 reply instanceof BackupReply.Opened it && source.millis() < readableAtMs
                     ? new BackupReply.Opened(
-                        it.bounds(), it.timeMs(), it.nextSinceMs(), false, true, 0, 0)
+                        it.bounds(), it.timeMs(), it.nextSinceMs(), false, true, 0, 0, false)
                     : reply);
     assertThat(Backup.take(failing, folder, SALVAGE, source.random, _ -> {}).backup().salvaged())
         .extracting(BackupSummary.Salvaged::source)
@@ -266,7 +266,8 @@ class SalvageSourcesTest extends LoadedCluster {
                         false,
                         false,
                         0,
-                        0)
+                        0,
+                        false)
                     : reply);
     Backup.take(later, folder, SALVAGE, source.random, _ -> {});
     assertRestores();

@@ -15,13 +15,16 @@ import java.util.List;
  *
  * @param wholeAfterMs see {@link MergedWindow#merged}
  */
-record AccountItems(Account account, MergedBudgets budgets, long wholeAfterMs) {
+record AccountItems(Account account, MergedBudgets budgets, long wholeAfterMs, long lastLoggedMs) {
   void addTo(List<RestoreItem> items, List<PastChange> replayedChanges) {
     for (MergedBudget budget : budgets.periods().all()) {
       if (account.kind(budget.limit).windowMs() > 0) {
         account.open(budget.limit, budget.period, budgets.startMs());
         WholeAccount.setWindow(
-            account, budget.limit, budget.period.middleMs(), budget.window.merged(wholeAfterMs));
+            account,
+            budget.limit,
+            budget.period.middleMs(),
+            budget.window.merged(wholeAfterMs, lastLoggedMs));
       }
     }
     LimitSet defined = budgets.limitSet();

@@ -18,8 +18,16 @@ record BackupCutoff(int count, boolean isSure) {
    * One name in an image.
    *
    * @param grants how many of its versions are known to be grants
+   * @param hasSettings whether a change of the whole workspace may have changed it
+   * @param hasAllBeforeMs by the log's clock, since it has a change of the workspace from then
    */
-  record Imaged(@Nullable Limit live, long version, long grants, long timeMs) {}
+  record Imaged(
+      @Nullable Limit live,
+      long version,
+      long grants,
+      long timeMs,
+      boolean hasSettings,
+      long hasAllBeforeMs) {}
 
   private record Candidate(int count, long clockErrorMs, boolean explainsVersion) {}
 
@@ -32,7 +40,8 @@ record BackupCutoff(int count, boolean isSure) {
       boolean versioned = each.version() > 0;
       if (versioned
           ? each.version() <= image.version
-          : each.throughMs() + MissingChanges.WRONG_CLOCK_MS < image.timeMs) {
+          : each.throughMs()
+              < Math.max(image.timeMs - MissingChanges.WRONG_CLOCK_MS, image.hasAllBeforeMs)) {
         least = i + 1;
       } else if (versioned || each.fromMs() - MissingChanges.WRONG_CLOCK_MS > image.timeMs) {
         most = Math.min(most, i);
@@ -46,17 +55,27 @@ record BackupCutoff(int count, boolean isSure) {
   private static BackupCutoff between(List<TimedChange> lines, Imaged image, int least, int most) {
     List<Candidate> fitting = new ArrayList<>();
     long versions = image.grants;
+    Integer undone = null;
     for (int count = 0; count <= most; count++) {
       ChangeLine last = count == 0 ? null : lines.get(count - 1).line();
       if (last != null && (count == 1 || !last.endsAs(lines.get(count - 2).line()))) {
         versions++;
       }
-      if (count >= least
-          && versions <= image.version
-          && (last == null || last.leaves(image.live))) {
-        long errorMs = clockErrorOf(lines, count, image.timeMs);
-        fitting.add(new Candidate(count, errorMs, versions == image.version));
+      if (count < least || versions > image.version) {
+        continue;
       }
+      long errorMs = clockErrorOf(lines, count, image.timeMs);
+      if (last == null
+          || last.leaves(image.live)
+          || lines.get(count - 1).throughMs() < image.hasAllBeforeMs) {
+        fitting.add(new Candidate(count, errorMs, versions == image.version));
+      } else if (image.hasSettings && versions < image.version && errorMs == 0) {
+        undone = count;
+      }
+    }
+    if (undone != null && fitting.stream().allMatch(it -> it.clockErrorMs > 0)) {
+      // Either the log's clock is wrong, or a plan has changed the limit again.
+      return new BackupCutoff(undone, false);
     }
     if (fitting.isEmpty()) {
       long earlier =

@@ -88,7 +88,8 @@ record ChangeDates(MergeInput input, MergedBudgets budgets, List<WorkLine> toBil
    */
   private long of(Request.PutLimit put, LimitSet before, long notBeforeMs) {
     if (before.namesakes(put.name()).isEmpty()) {
-      return firstMs;
+      // It must not seem to have counted the backup's work, or a refund of that would give it room.
+      return budgets.homes().isLost() ? firstMs : Math.max(firstMs, notBeforeMs + 1);
     }
     Limit live = before.live(put.name());
     List<WorkLine> since = toBill.stream().filter(line -> line.timeMs() >= notBeforeMs).toList();

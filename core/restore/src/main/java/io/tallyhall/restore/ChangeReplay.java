@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Rollover;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
@@ -97,6 +98,7 @@ final class ChangeReplay {
     boolean metNothing = each.before.namesakes(change.line().name()).isEmpty();
     keys.add(change, metNothing ? history.latest() : each.before);
     doubtAlerts(each);
+    doubtOverrides(each);
     if (change.line().request() instanceof Request.PutLimit put) {
       Limit limit = each.after.find(put.name(), put.spec());
       if (limit != null) {
@@ -116,6 +118,22 @@ final class ChangeReplay {
       keys.addGrant(change, budget.period);
     } else {
       budgets.events().addDelete(change);
+    }
+  }
+
+  /** From format 9, overrides outlast a replacement that also changes the limit's alerts. */
+  private void doubtOverrides(Made each) {
+    String name = each.change.line().name();
+    Limit old = each.before.live(name);
+    Limit next = each.after.live(name);
+    if (budgets.formats().mayHaveReached9()
+        && old != null
+        && next != null
+        && old.id() != next.id()
+        && !next.spec().isPooled()
+        && ChangeRule.FORMAT_9.keepsOverrides(old.spec(), next.spec())
+            != ChangeRule.FORMAT_7.keepsOverrides(old.spec(), next.spec())) {
+      doubts.add(name, each.change.fromMs(), Doubts.FROM_THEN_ON, Formats.LACKING);
     }
   }
 

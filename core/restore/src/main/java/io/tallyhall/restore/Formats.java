@@ -18,9 +18,11 @@ final class Formats {
   private final NavigableMap<Long, Integer> since = new TreeMap<>();
   private final boolean isKnown;
   private final boolean mayHaveReached8;
+  private final boolean mayHaveReached9;
 
   Formats(int imaged, List<LoggedChange.OfFormat> lines) {
     mayHaveReached8 = imaged < 8 && lines.isEmpty();
+    mayHaveReached9 = imaged < 9 && lines.isEmpty();
     since.put(Long.MIN_VALUE, imaged);
     lines.stream()
         .filter(it -> it.format() > imaged)
@@ -40,6 +42,10 @@ final class Formats {
   /** Whether nothing says if format 8 came after the backup. */
   boolean mayHaveReached8() {
     return mayHaveReached8;
+  }
+
+  boolean mayHaveReached9() {
+    return mayHaveReached9;
   }
 
   int at(long timeMs) {

@@ -11,11 +11,13 @@ import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.ledger.budget.AbsorbedHolders;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.WholeAccount;
+import io.tallyhall.ledger.command.Hold;
 import io.tallyhall.ledger.command.LostKeys;
 import io.tallyhall.ledger.command.RecordSink;
 import io.tallyhall.ledger.command.RestoreItem;
 import io.tallyhall.ledger.earlier.Version1;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.ledger.state.Plans;
 import io.tallyhall.ledger.state.RestoreState;
 import io.tallyhall.ledger.state.Subjects;
@@ -30,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +77,7 @@ public final class ImageMerger {
   private final Map<String, AbsorbedHolders> absorbed = new HashMap<>();
   private final List<RestoreItem.OfRecord> copied = new ArrayList<>();
   private final List<Behind> behind = new ArrayList<>();
+  private final List<LedgerState> laterImages = new ArrayList<>();
   private final NavigableMap<Position, Long> imageTimes = new TreeMap<>();
 
   /** The first position of each part that comes from no range with a majority. */
@@ -85,6 +89,7 @@ public final class ImageMerger {
   private long restoredAtMs;
   private @Nullable PlanHistory plans;
   private @Nullable Bounds current;
+  private BiConsumer<String, LimitSet> limitsListener = (_, _) -> {};
 
   /**
    * @param fallbacks the {@link MergeReport#failures} of earlier merges of the same input
@@ -140,6 +145,7 @@ public final class ImageMerger {
     noteEarlierRestore(image.state().restoreState(), used);
     copyVerdicts(image, used);
     addAccountsAndHolds(image, used, handedOver);
+    laterImages.clear();
     List<RestoreItem> rows = addSubjects(image, used);
     List<RestoreItem> items = finishUpTo(used);
     items.addAll(rows);
@@ -169,6 +175,14 @@ public final class ImageMerger {
         }
       }
     }
+  }
+
+  /**
+   * Before {@link #add} for the positions that it overlaps: an image from after the workspace's
+   * first images. It shows which of their holds ended while the backup ran.
+   */
+  public void noteLaterHolds(Bounds bounds, List<byte[]> pieces) {
+    laterImages.add(withoutRecords(bounds, pieces).state());
   }
 
   /** Before any other image: that of the range which has the plans, unless it is lost. */
@@ -217,6 +231,11 @@ public final class ImageMerger {
       }
     }
     return finishUpTo(bounds);
+  }
+
+  /** It is told each workspace's name, and the limits with which that is restored. */
+  public void tellLimitsTo(BiConsumer<String, LimitSet> listener) {
+    limitsListener = listener;
   }
 
   /** Whole once every image has been added, as is {@link #report}. */
@@ -325,12 +344,25 @@ public final class ImageMerger {
               boolean within = used.contains(hold.position());
               if (within) {
                 Position slot = new Position(hold.position().workspace(), 0, hold.rank());
+                Account holder = requireNonNull(bySlot.get(slot));
                 forItsPresentLife(
-                    requireNonNull(bySlot.get(slot)),
-                    it -> it.add(hold, image.state().timeMs(), handedOver));
+                    holder,
+                    it ->
+                        it.add(
+                            hold,
+                            image.state().timeMs(),
+                            handedOver ? holder : null,
+                            hasEnded(hold)));
               }
               return within;
             });
+  }
+
+  private boolean hasEnded(Hold hold) {
+    return laterImages.stream()
+        .anyMatch(
+            it ->
+                it.bounds().contains(hold.position()) && it.holds().terms(hold.position()) == null);
   }
 
   private void addAccount(WorkspaceMerger workspace, Account account, Ledger image, Bounds used) {
@@ -414,6 +446,7 @@ public final class ImageMerger {
             name,
             () -> {
               items.addAll(workspace.finish(requireNonNull(plans), gaps, unsureSinceMs));
+              limitsListener.accept(name, workspace.limits());
               if (unsureSinceMs == Long.MAX_VALUE && homeIsOlderThanAHolder(bounds)) {
                 workspace.nameWindowsAsUnsure();
               }

@@ -42,6 +42,20 @@ public record MergeInput(
     return !work.isEmpty() || !changes.isEmpty();
   }
 
+  public MergeInput with(List<LoggedChange> others) {
+    return new MergeInput(
+        work,
+        others,
+        lostKeys,
+        forgottenThroughMs,
+        timeMs,
+        calendar,
+        clockErrorMs,
+        otherZoneRules,
+        nowMs,
+        slacksMs);
+  }
+
   MergeInput withoutLogs() {
     return new MergeInput(
         new WorkLog(List.of(), key -> key),

@@ -30,7 +30,7 @@ final class MergedAccount {
   final List<Call> holds = new ArrayList<>();
 
   private final WholeAccount whole;
-  private final long startMs;
+  private final MergedBudgets budgets;
   private final ObjLongConsumer<Call> fitted;
 
   /**
@@ -41,7 +41,7 @@ final class MergedAccount {
       String workspace, MergedBudgets budgets, List<Call> earlier, ObjLongConsumer<Call> fitted) {
 
     this.fitted = fitted;
-    startMs = budgets.startMs();
+    this.budgets = budgets;
     whole = new WholeAccount(workspace, budgets.limitsAtTheStart(), budgets.homes().withCredit());
     whole.keep(budgets.lags());
     Map<MergedBudget, List<Call>> byBudget =
@@ -141,7 +141,7 @@ final class MergedAccount {
             .map(Call::work)
             .filter(work -> work.hasUnknownSize() || work.size() <= span.held())
             .sorted(
-                Comparator.comparingLong(this::msSinceItExpired)
+                Comparator.comparingLong(this::msSinceItEnded)
                     .thenComparing(it -> it.kind() != Work.Kind.OPEN_HOLD)
                     .thenComparing(it -> !it.isImagedHold())
                     .thenComparingLong(it -> -it.timeMs()))
@@ -156,7 +156,7 @@ final class MergedAccount {
   }
 
   /** As many as the span has open. Each other takes a place if that brings their sum nearer. */
-  private static List<Work> nearestTo(Restatement.Closed span, List<Work> likeliest) {
+  private List<Work> nearestTo(Restatement.Closed span, List<Work> likeliest) {
     List<Work> open = new ArrayList<>(likeliest.stream().limit(span.holds()).toList());
     long lacking = span.held() - open.stream().mapToLong(Work::size).sum();
     for (Work other : likeliest.subList(open.size(), likeliest.size())) {
@@ -164,7 +164,9 @@ final class MergedAccount {
       long least = lacking;
       for (int i = 0; i < open.size(); i++) {
         long then = lacking + open.get(i).size() - other.size();
-        if (Math.abs(then) < Math.abs(least) && open.get(i).kind() != Work.Kind.OPEN_HOLD) {
+        boolean stays =
+            open.get(i).kind() == Work.Kind.OPEN_HOLD && !budgets.hasEnded(open.get(i).source());
+        if (Math.abs(then) < Math.abs(least) && !stays) {
           place = i;
           least = then;
         }
@@ -191,12 +193,13 @@ final class MergedAccount {
 
   /**
    * A hold may have been released after its image, and its budget spent before a later one.
-   * Counting both would raise the limit, so such a hold ends at once.
+   * Counting both would raise the limit, so such a hold ends at once. Those that are known to have
+   * ended go first.
    */
   private List<Call> hold(List<Call> wanted, long room) {
     List<Call> open = new ArrayList<>(wanted);
     open.sort(
-        Comparator.comparingLong((Call it) -> msSinceItExpired(it.work()))
+        Comparator.comparingLong((Call it) -> msSinceItEnded(it.work()))
             .thenComparing(it -> it.work().kind() != Work.Kind.OPEN_HOLD)
             .thenComparing(it -> it.amount() == 0));
     long left = room;
@@ -213,9 +216,12 @@ final class MergedAccount {
     return open;
   }
 
-  /** Home's image may have the end of a hold that expired after its holder's. 0 for any other. */
-  private long msSinceItExpired(Work work) {
-    return work.kind() == Work.Kind.OPEN_HOLD ? Math.max(0, startMs - work.endsByMs()) : 0;
+  /** 0 unless a hold of the images has expired by home's last one, or a later image lacks it. */
+  private long msSinceItEnded(Work work) {
+    long least = budgets.hasEnded(work.source()) ? 1 : 0;
+    return work.kind() == Work.Kind.OPEN_HOLD
+        ? Math.max(least, budgets.startMs() - work.endsByMs())
+        : 0;
   }
 
   private static long sumOf(List<Call> calls, ToLongFunction<Call> part) {

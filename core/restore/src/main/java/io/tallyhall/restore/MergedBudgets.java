@@ -7,10 +7,14 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.command.Hold;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -24,6 +28,7 @@ final class MergedBudgets {
   private final ImagedHomes homes = new ImagedHomes();
   private final Events events = new Events(this);
   private final SettingsHistory settings = new SettingsHistory();
+  private final Set<Object> endedHolds = Collections.newSetFromMap(new IdentityHashMap<>());
   private LimitSet imaged = LimitSet.EMPTY;
   private LimitHistory history;
   private AdoptionLags lags = AdoptionLags.NONE;
@@ -67,6 +72,16 @@ final class MergedBudgets {
 
   Events events() {
     return events;
+  }
+
+  /** For an open hold of the images that ended while the backup ran. */
+  void noteEnded(Hold hold) {
+    endedHolds.add(hold);
+  }
+
+  /** Whether that {@link Work#source} is such a hold. */
+  boolean hasEnded(Object source) {
+    return endedHolds.contains(source);
   }
 
   LimitSet imagedLimits() {

@@ -131,7 +131,7 @@ final class MergedSubjects {
               own.override(limit, requireNonNullElse(request.size(), Sizes.UNSET), startMs);
             };
         if (isMissing) {
-          replayOf(row).addOverride(line.timeMs(), override);
+          replayOf(row).addOverride(line.timeMs(), line.timeMs() + input.clockErrorMs(), override);
         } else {
           override.makeOn(row, budgets.history().setAt(line.timeMs()));
         }
@@ -264,6 +264,15 @@ final class MergedSubjects {
                           in.limit().id(),
                           in.period(),
                           "the order of a subject's work and a change of its size"));
+          replay
+              .periods()
+              .filter(budget -> !exactness.alertsHoldFor(replay, imaged, result, budget))
+              .forEach(
+                  budget ->
+                      doubts.add(
+                          budget.limit,
+                          budget.period,
+                          "which of a subject's work had ended by a refund or change, to tell which alerts were sent"));
           rows.put(position, result.row());
           result.alerts().forEach(alert -> records.add(new RestoreItem.OfPartyAlert(alert)));
           result

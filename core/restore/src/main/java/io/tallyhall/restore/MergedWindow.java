@@ -1,5 +1,6 @@
 package io.tallyhall.restore;
 
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.Window;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,7 +12,11 @@ import java.util.stream.Stream;
  * image is later than the holders' images, so it already counts some work whose keys they lack.
  */
 final class MergedWindow {
-  private record Work(long timeMs, long amount, boolean wasHeld) {}
+  private record Work(long timeMs, long amount, boolean wasHeld) {
+    long endedByMs(long lastMs) {
+      return wasHeld ? Math.max(timeMs, Math.min(lastMs, timeMs + Rules.MAX_TTL_MS)) : timeMs;
+    }
+  }
 
   /** Work enters the window when home judges it, which is at most so long after its key's time. */
   private static final long LONGEST_CLAIM_MS = 10_000;
@@ -49,10 +54,17 @@ final class MergedWindow {
     inBackup.add(new Work(endedAtMs, amount, false));
   }
 
+  /** Whether the window may still count a commit at that time, of which no log has the instant. */
+  boolean mayHaveUndatedWorkAt(long timeMs) {
+    return lacking.stream()
+        .anyMatch(it -> it.wasHeld && it.amount > 0 && it.endedByMs(timeMs) + windowMs > timeMs);
+  }
+
   /**
-   * {@code wholeAfterMs} is the instant after which no work lacks its line, or has lost its key.
+   * @param wholeAfterMs the instant after which no work lacks its line, or has lost its key
+   * @param lastLoggedMs holds are taken to have ended as late as this, so that none leaves early
    */
-  Window merged(long wholeAfterMs) {
+  Window merged(long wholeAfterMs, long lastLoggedMs) {
     // In a salvage, a holder's image may be the later one.
     Window window = plus(last, inBackup.stream().filter(work -> work.timeMs > lastMs));
     long counted = lacking.isEmpty() || firstMs == lastMs ? 0 : countedWithoutKeys(wholeAfterMs);
@@ -62,7 +74,7 @@ final class MergedWindow {
           work.timeMs <= lastMs && (work.wasHeld || work.timeMs + windowMs > lastMs);
       long part = mayBeCounted ? Math.clamp(counted, 0, work.amount) : 0;
       counted -= part;
-      window = window.plus(work.amount - part, work.timeMs, windowMs);
+      window = window.plus(work.amount - part, work.endedByMs(lastLoggedMs), windowMs);
     }
     return window;
   }

@@ -26,10 +26,12 @@ final class MissingChanges {
    * @param restoredAtMs when the backup's own cluster was restored; 0 if it was not
    * @param firstCallMs when the call that brought the default plan was decided, if it is known to
    *     have come before every change that was sent from then on; otherwise 0
+   * @param hasAllBeforeMs when the last logged change of the workspace that the image has was sent
    */
-  record Clocks(long errorMs, long imageMs, long restoredAtMs, long firstCallMs) {
+  record Clocks(
+      long errorMs, long imageMs, long restoredAtMs, long firstCallMs, long hasAllBeforeMs) {
     Clocks withFirstCallAt(long timeMs) {
-      return new Clocks(errorMs, imageMs, restoredAtMs, timeMs);
+      return new Clocks(errorMs, imageMs, restoredAtMs, timeMs, hasAllBeforeMs);
     }
 
     TimedChange timed(ChangeLine line) {
@@ -108,7 +110,12 @@ final class MissingChanges {
         log,
         budgets,
         keys,
-        new Clocks(errorMs, clocks.imageMs, clocks.restoredAtMs, clocks.firstCallMs),
+        new Clocks(
+            errorMs,
+            clocks.imageMs,
+            clocks.restoredAtMs,
+            clocks.firstCallMs,
+            clocks.hasAllBeforeMs),
         trial.timesAreCrossed ? wrongMs : clocks.errorMs,
         doubts);
   }
@@ -142,7 +149,12 @@ final class MissingChanges {
     List<TimedChange> sizes = inVersionOrder(lines);
     var image =
         new BackupCutoff.Imaged(
-            home.live(name), home.versionOf(name), granted.size(), clocks.imageMs);
+            home.live(name),
+            home.versionOf(name),
+            granted.size(),
+            clocks.imageMs,
+            home.settings().version() > 0,
+            clocks.hasAllBeforeMs);
     BackupCutoff cutoff =
         image.version() == 0 ? new BackupCutoff(0, true) : BackupCutoff.of(sizes, image);
     if (!cutoff.isSure()) {

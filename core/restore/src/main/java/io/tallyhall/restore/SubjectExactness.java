@@ -1,7 +1,5 @@
 package io.tallyhall.restore;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
@@ -10,6 +8,7 @@ import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** As {@link Exactness}, for the counter of one subject or member, which has no credit. */
 final class SubjectExactness {
@@ -36,14 +35,10 @@ final class SubjectExactness {
       // A hold may have ended after a pending change, which came after the logs' last time.
       return false;
     }
-    Long override =
-        replay.overrides.stream()
-            .filter(it -> it.line().request().name().equals(budget.name))
-            .map(SubjectReplay.Overriding::size)
-            .min(Long::compare)
-            .orElse(null);
+
     long size = imaged.size(in.limit(), in.period().endMs());
-    if (override == null && !mayBeCut.computeIfAbsent(budget.limit, this::mayBeCut)) {
+    if (overridesOf(replay, budget).findAny().isEmpty()
+        && !mayBeCut.computeIfAbsent(budget.limit, this::mayBeCut)) {
       long held = replay.imagedHolds.getOrDefault(budget, 0L);
       long used = imaged.usage(in.limit(), in.period(), input.timeMs(), Undecided.NOTHING).used();
       // Otherwise the backup has a cut that is still falling.
@@ -51,10 +46,7 @@ final class SubjectExactness {
         return true;
       }
     }
-    long least =
-        Math.min(
-            Math.min(size, requireNonNullElse(override, Long.MAX_VALUE)),
-            Math.min(leastSizeOf(budget.limit), leastSizeOf(in.limit().id())));
+    long least = leastSizeOf(replay, imaged, budget);
     LimitUsage usage = replay.usage(result, budget, input.timeMs());
     boolean hasAllFitted =
         replay.refunded.isEmpty()
@@ -63,6 +55,60 @@ final class SubjectExactness {
             && imaged.usage(in.limit(), in.period(), input.timeMs(), Undecided.NOTHING).overage()
                 == 0;
     return usage.overage() == 0 && (hasAllFitted || usage.used() + usage.held() <= least);
+  }
+
+  /**
+   * Whether its thresholds are the same in every order. Which are reached, and under which ids,
+   * depends on the size and the refunds at the end of each piece of work.
+   */
+  boolean alertsHoldFor(
+      SubjectReplay replay, SubjectRow imaged, SubjectReplay.Result result, MergedBudget budget) {
+    Destination in = replay.destinationOf(budget, budgets.limitSet());
+    int lowest =
+        budgets
+            .history()
+            .sets()
+            .flatMap(set -> set.namesakes(budget.name).stream())
+            .flatMap(limit -> limit.spec().extras().alertAt().stream())
+            .min(Integer::compare)
+            .orElse(0);
+    if (lowest == 0 || !in.limit().spec().keepsWork()) {
+      return true;
+    }
+    LimitUsage usage = replay.usage(result, budget, input.timeMs());
+    if ((usage.used() + usage.overage()) * 100.0
+        < (double) lowest * leastSizeOf(replay, imaged, budget)) {
+      return true;
+    }
+    return !replay.mayStraddleItsOwnEvents(budget, input.clockErrorMs())
+        && budgets.events().all().stream()
+            .filter(
+                it ->
+                    it.isAbout(budget.name)
+                        && it.kind != Event.Kind.UPGRADES
+                        && it.mayLieIn(budget.period))
+            .noneMatch(
+                it ->
+                    replay.mayStraddle(
+                        budget,
+                        it.fromMs,
+                        it.kind == Event.Kind.SWITCHES ? it.atMs - 1 : it.throughMs));
+  }
+
+  /** Of all that the counter may have had since the backup. */
+  private long leastSizeOf(SubjectReplay replay, SubjectRow imaged, MergedBudget budget) {
+    Destination in = replay.destinationOf(budget, budgets.limitSet());
+    return LongStream.of(
+            imaged.size(in.limit(), in.period().endMs()),
+            leastSizeOf(budget.limit),
+            leastSizeOf(in.limit().id()))
+        .reduce(overridesOf(replay, budget).reduce(Long.MAX_VALUE, Math::min), Math::min);
+  }
+
+  private static LongStream overridesOf(SubjectReplay replay, MergedBudget budget) {
+    return replay.overrides.stream()
+        .filter(it -> it.line().request().name().equals(budget.name))
+        .mapToLong(SubjectReplay.Overriding::size);
   }
 
   /** Names the periods in which it matters when that override was made. */

@@ -66,9 +66,11 @@ final class SubjectReplay {
 
   private record Step(long timeMs, Action action) {}
 
+  private record Unplaced(long timeMs, long throughMs, Action action) {}
+
   private final String workspace;
   private final LimitHistory history;
-  private final List<Step> changes = new ArrayList<>();
+  private final List<Unplaced> unplaced = new ArrayList<>();
   private final List<Step> refunds = new ArrayList<>();
   final List<Bill> bills = new ArrayList<>();
 
@@ -95,8 +97,23 @@ final class SubjectReplay {
         .distinct();
   }
 
-  void addOverride(long timeMs, Action action) {
-    changes.add(new Step(timeMs, action));
+  /** It may have been made as late as {@code throughMs}. */
+  void addOverride(long timeMs, long throughMs, Action action) {
+    unplaced.add(new Unplaced(timeMs, throughMs, action));
+  }
+
+  /** Work that was admitted had room, so an override that it raced goes after it. */
+  private Step placed(Unplaced override) {
+    long throughMs =
+        history.timesOfChanges(override.timeMs, override.throughMs).stream()
+            .findFirst()
+            .orElse(override.throughMs);
+    long timeMs =
+        bills.stream()
+            .filter(it -> (it.fitted > 0 || it.endsByMs > it.timeMs) && it.timeMs + 1 < throughMs)
+            .mapToLong(it -> it.timeMs + 1)
+            .reduce(override.timeMs, Math::max);
+    return new Step(timeMs, override.action);
   }
 
   void addRefund(long timeMs, MergedBudget budget, Refunded refund) {
@@ -110,15 +127,17 @@ final class SubjectReplay {
             }));
   }
 
-  /** Each hold ends before the next change. */
+  /** Each hold ends before the next change that no work with its room follows. */
   Result run(SubjectRow imaged) {
     var result = new Result(imaged.copy(), new HashMap<>(), new ArrayList<>());
+    List<Step> changes = unplaced.stream().map(this::placed).toList();
     NavigableSet<Long> changesMs =
         new TreeSet<>(history.timesOfChanges(Long.MIN_VALUE, Answer.NEVER));
     changes.forEach(change -> changesMs.add(change.timeMs));
     NavigableSet<Long> newRoomMs = new TreeSet<>(changesMs);
     refunds.forEach(refund -> newRoomMs.add(refund.timeMs));
     Map<MergedBudget, NavigableSet<Long>> fittedMs = timesOfFittedWork();
+    Map<Integer, NavigableSet<Long>> cutsMs = new HashMap<>();
     List<Step> steps = new ArrayList<>(changes);
     List<Step> records = new ArrayList<>();
     List<Step> doubtful = new ArrayList<>();
@@ -156,10 +175,14 @@ final class SubjectReplay {
                 requireNonNull(yieldsToMs),
                 (_, limits) -> count(result, bill, bill.amount - atOnce, 0, timeMs, limits)));
       } else if (atOnce < bill.amount) {
-        // It must not take the room of later work that is known to have fitted.
-        long endMs =
-            Math.min(requireNonNullElse(changesMs.higher(timeMs), bill.endsByMs), bill.endsByMs)
-                - 1;
+        // It must not take the room of later work that is known to have fitted, short of a cut.
+        long cutMs =
+            requireNonNullElse(
+                cutsMs.computeIfAbsent(limit.id(), id -> timesOfCuts(id, changes)).higher(timeMs),
+                bill.endsByMs);
+        Long fittedUntilMs = fittedMs.getOrDefault(bill.budget, new TreeSet<>()).lower(cutMs);
+        Long changeMs = changesMs.higher(Math.max(timeMs, requireNonNullElse(fittedUntilMs, 0L)));
+        long endMs = Math.min(requireNonNullElse(changeMs, bill.endsByMs), bill.endsByMs) - 1;
         doubtful.add(
             new Step(
                 endMs, (_, limits) -> count(result, bill, bill.amount - atOnce, 0, endMs, limits)));
@@ -179,6 +202,43 @@ final class SubjectReplay {
     }
     result.row.repay(history.latest(), Undecided.NOTHING);
     return result;
+  }
+
+  /** When that limit's counter may have lost room: by an override, a lower size or its end. */
+  private NavigableSet<Long> timesOfCuts(int id, List<Step> overriding) {
+    NavigableSet<Long> times = new TreeSet<>();
+    overriding.forEach(change -> times.add(change.timeMs));
+    for (long timeMs : history.timesOfChanges(Long.MIN_VALUE, Answer.NEVER)) {
+      LimitSet before = history.setAt(timeMs - 1);
+      if (id < before.limits().size()) {
+        Limit next = history.setAt(timeMs).limit(id);
+        if (!next.live() || next.size() < before.limit(id).size()) {
+          times.add(timeMs);
+        }
+      }
+    }
+    return times;
+  }
+
+  /** Whether that period's work may have ended on either side of a refund or an override. */
+  boolean mayStraddleItsOwnEvents(MergedBudget budget, long clockErrorMs) {
+    return refunds.stream().anyMatch(it -> mayStraddle(budget, it.timeMs, it.timeMs))
+        || overrides.stream()
+            .map(Overriding::line)
+            .filter(it -> it.request().name().equals(budget.name))
+            .anyMatch(
+                it ->
+                    mayStraddle(budget, it.sentAtMs() - clockErrorMs, it.timeMs() + clockErrorMs));
+  }
+
+  boolean mayStraddle(MergedBudget budget, long fromMs, long throughMs) {
+    return bills.stream()
+        .anyMatch(
+            it ->
+                it.budget.equals(budget)
+                    && it.amount > 0
+                    && it.timeMs <= throughMs
+                    && fromMs <= it.endsByMs);
   }
 
   private Map<MergedBudget, NavigableSet<Long>> timesOfFittedWork() {

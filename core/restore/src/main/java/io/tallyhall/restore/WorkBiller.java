@@ -149,6 +149,12 @@ record WorkBiller(
               "the time of " + change.place() + ", to tell which work has line items");
         }
       }
+      if (KeyUses.isOfAnEarlierUse(line)) {
+        doubts.add(
+            limit,
+            budget.period,
+            "a backup from after " + line.place() + ", whose key was used again later");
+      }
       if (work().mayBeLoggedTwice(line)) {
         doubts.add(
             limit,

@@ -78,6 +78,10 @@ public record WorkLine(
     return with(key, amounts, shortfall, party, newLabels);
   }
 
+  WorkLine under(String otherKey) {
+    return with(otherKey, amounts, shortfall, party, labels);
+  }
+
   WorkLine as(String otherKey, Amounts otherAmounts) {
     return with(otherKey, otherAmounts, Amounts.NONE, party, labels);
   }

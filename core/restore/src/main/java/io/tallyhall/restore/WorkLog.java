@@ -9,6 +9,7 @@ import io.tallyhall.api.Labels;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.PastChange;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class WorkLog {
   private static final Comparator<WorkLine> IN_TIME =
       Comparator.comparingLong(WorkLine::timeMs).thenComparing(WorkLine::key);
+
+  /** A spool adds a key to a chain each time that it settles a running bill. */
+  private static final int LONGEST_CHAIN = 64;
 
   private final UnaryOperator<String> recordKey;
   private final Map<String, List<WorkLine>> byWorkspace = new TreeMap<>();
@@ -102,6 +106,9 @@ public final class WorkLog {
       additions.put(halfOf(line.position()), List.of());
       wanted.add(Position.of(line.workspace(), second));
       wanted.add(Position.of(line.workspace(), recordKey.apply(second)));
+      if (isLeftToASpool(line)) {
+        chainOf(line).forEach(key -> wanted.add(Position.of(line.workspace(), key)));
+      }
     }
     for (WorkLine line : byKey.values()) {
       byWorkspace.computeIfAbsent(line.workspace(), _ -> new ArrayList<>()).add(line);
@@ -111,6 +118,14 @@ public final class WorkLog {
         .keySet()
         .forEach(
             it -> unloggedMs.put(Position.home(it).workspace(), new LongAccumulator(Math::max, 0)));
+  }
+
+  /** A log of other lines for the same workspaces, which wants the same records and has none. */
+  WorkLog with(List<WorkLine> others) {
+    WorkLog log = new WorkLog(others, recordKey);
+    log.wanted.addAll(wanted);
+    log.unloggedMs.putAll(unloggedMs);
+    return log;
   }
 
   private void addRefund(WorkLine line) {
@@ -173,7 +188,7 @@ public final class WorkLog {
         labelsOf(one, other));
   }
 
-  private static Position halfOf(Position position) {
+  static Position halfOf(Position position) {
     return new Position(position.workspace(), position.keyHigh(), 0);
   }
 
@@ -211,7 +226,7 @@ public final class WorkLog {
     return problems.getOrDefault(workspace, List.of());
   }
 
-  private void contradict(WorkLine line, String reason) {
+  void contradict(WorkLine line, String reason) {
     problems
         .computeIfAbsent(line.workspace(), _ -> new ArrayList<>())
         .add(new MergeReport.LeftOut(line.workspace(), line.place(), reason));
@@ -309,6 +324,20 @@ public final class WorkLog {
                 recordAt(line.position()) != null
                     || !additionsAt(line.position()).isEmpty()
                     || hasRefund(line));
+    return forget(workspace, isOfIt);
+  }
+
+  /** Leaves out the lines of earlier uses of those holds' keys. Returns how many bills they are. */
+  int forgetUsesBefore(String workspace, Function<Position, @Nullable Hold> holds) {
+    Predicate<WorkLine> isEarlier =
+        line -> {
+          Hold hold = holds.apply(line.position());
+          return hold != null && line.timeMs() + Work.LONGEST_HOLD_MS < hold.decidedAtMs();
+        };
+    return forget(workspace, isEarlier);
+  }
+
+  private int forget(String workspace, Predicate<WorkLine> isOfIt) {
     int before = billsOf(workspace).size() + refundsOf(workspace).size();
     Stream.of(billsOf(workspace), refundsOf(workspace), releasesOf(workspace))
         .filter(lines -> !lines.isEmpty())
@@ -476,7 +505,9 @@ public final class WorkLog {
           own != null && own.record() instanceof KeyRecord.Committed
               ? amountsAt(line.position(), limits)
               : null;
-      if (committed != null) {
+      if (isLeftToASpool(line) && !open) {
+        addAlongItsChain(line, limits, calls);
+      } else if (committed != null) {
         calls.add(addRest(line, line.key(), committed, calls));
       } else if (open || !hasEnded(line) || billedAt(line.position()) != null) {
         calls.add(line);
@@ -522,6 +553,38 @@ public final class WorkLog {
       }
     }
     return whole.as(whole.key(), Amounts.of(first));
+  }
+
+  /** Such a line has all of an unchecked scope's work, of which a spool may have billed some. */
+  private static boolean isLeftToASpool(WorkLine line) {
+    return line.op() == Op.RECORD && line.unanswered() && line.key().startsWith(RecordKey.PREFIX);
+  }
+
+  private List<String> chainOf(WorkLine line) {
+    return Stream.iterate(line.key(), recordKey).limit(LONGEST_CHAIN).toList();
+  }
+
+  /** As a spool does: a key that has other amounts passes the rest on to its own record key. */
+  private void addAlongItsChain(WorkLine whole, LimitSet limits, List<WorkLine> to) {
+    Amounts rest = whole.amounts();
+    for (String key : chainOf(whole)) {
+      Position position = Position.of(whole.workspace(), key);
+      Amounts billed = amountsAt(position, limits);
+      WorkLine own = key.equals(whole.key()) ? null : byKey.get(position);
+      if (billed == null && own == null) {
+        to.add(key.equals(whole.key()) ? whole : whole.as(key, rest));
+        return;
+      } else if (own == null) {
+        to.add(whole.as(key, requireNonNull(billed)));
+      }
+      rest = rest.beyond(billed == null ? requireNonNull(own).amounts() : billed).withoutZeros();
+      if (rest.isEmpty()) {
+        return;
+      }
+    }
+    contradict(
+        whole,
+        "the backup has over %d bills of it, so its rest is unknown".formatted(LONGEST_CHAIN));
   }
 
   /** Of a call that the backup or the log has. */

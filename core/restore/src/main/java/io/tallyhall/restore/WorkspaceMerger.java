@@ -59,6 +59,7 @@ final class WorkspaceMerger {
 
   private final List<RestoreItem> keyItems = new ArrayList<>();
   private final Doubts doubts = new Doubts();
+  private final CountedHolders holders = new CountedHolders();
   private long countedThroughMs = Long.MIN_VALUE;
 
   WorkspaceMerger(
@@ -84,6 +85,10 @@ final class WorkspaceMerger {
     return name;
   }
 
+  LimitSet limits() {
+    return budgets.limitSet();
+  }
+
   /** The time of the latest image whose usage has been added. */
   long countedThroughMs() {
     return countedThroughMs;
@@ -93,14 +98,22 @@ final class WorkspaceMerger {
     budgets.add(account, withCounters, imageTimeMs);
     if (withCounters) {
       countedThroughMs = Math.max(countedThroughMs, imageTimeMs);
+      holders.add(account);
     }
   }
 
   /**
-   * @param handedOver whether a split has since taken the hold's position from the image's range
+   * @param formerHolder as imaged, if a split or merge has since taken the hold from its range
+   * @param hasEnded whether a later image of the backup lacks it
    */
-  void add(Hold hold, long imageTimeMs, boolean handedOver) {
-    boolean endMayBeCounted = handedOver && countedThroughMs > imageTimeMs;
+  void add(Hold hold, long imageTimeMs, @Nullable Account formerHolder, boolean hasEnded) {
+    boolean endMayBeCounted =
+        formerHolder != null
+            && countedThroughMs > imageTimeMs
+            && holders.mayHaveBilledSince(formerHolder, hold);
+    if (hasEnded) {
+      budgets.noteEnded(hold);
+    }
     holds.put(
         Details.across(hold.details(), hold.position()),
         new ImagedHold(hold, imageTimeMs, endMayBeCounted));
@@ -126,6 +139,9 @@ final class WorkspaceMerger {
     holds.values().forEach(each -> budgets.periods().of(each.hold));
     holds.values().forEach(each -> subjects.noteImaged(each.hold));
     input.work().contradictionsIn(name).forEach(it -> doubts.leaveOut(it.what(), it.reason()));
+    for (int left = input.work().forgetUsesBefore(name, this::holdAt); left > 0; left--) {
+      report.count(Fate.OLDER_THAN_KEYS);
+    }
     input.work().releaseRecordedHolds(name, budgets.limitSet());
     Map<Position, Hold> released = takeReleasedHolds();
     ReportedWork reported = new ReportedWork(input.work(), budgets.limitSet(), budgets.formats());
@@ -213,7 +229,11 @@ final class WorkspaceMerger {
     ChangeKeys keys = new ChangeKeys(input.work(), gaps.forgottenThroughMs());
     var clocks =
         new MissingChanges.Clocks(
-            input.clockErrorMs(), imageMs, gaps.restoredAtMsAt(Position.home(name)), 0);
+            input.clockErrorMs(),
+            imageMs,
+            gaps.restoredAtMsAt(Position.home(name)),
+            0,
+            lastImagedChangeMs(imageMs));
     // In a salvage, a holder may have changes that home lacks. They must get their own times.
     LimitSet home = budgets.homes().limits();
     LimitSet newest = budgets.imagedLimits();
@@ -242,6 +262,15 @@ final class WorkspaceMerger {
       budgets.history().define(settings, input.timeMs());
     }
     return keys;
+  }
+
+  /** A call that changed nothing keeps the version however late it comes, so it shows nothing. */
+  private long lastImagedChangeMs(long imageMs) {
+    long imaged = budgets.homes().limits().settings().version();
+    return LoggedChange.only(WorkspaceLine.class, log)
+        .filter(it -> it.version() <= imaged && it.timeMs() < imageMs)
+        .mapToLong(it -> it.sentAtMs() - input.clockErrorMs())
+        .reduce(0, Math::max);
   }
 
   private Billed bill(Judged work, WorkBiller biller, boolean unsure) {
@@ -297,14 +326,14 @@ final class WorkspaceMerger {
         unsure
             ? Answer.NEVER
             : Math.max(input.work().wholeAfterMs(name), biller.gaps().missingThroughMsOf(name));
-    new AccountItems(replay.ledger.account(), budgets, wholeAfterMs)
+    new AccountItems(replay.ledger.account(), budgets, wholeAfterMs, input.timeMs())
         .addTo(items, changeKeys.made());
     items.addAll(keyItems);
     history.addItemsTo(items);
     subjects.addItemsTo(items, input.timeMs());
     items.addAll(changeKeys.records(budgets.limitSet().version()));
+    nameWindowsWithCommits();
     doubtBoundaries();
-
     doubtIdsOfAlerts(replay.ledger);
   }
 
@@ -438,6 +467,15 @@ final class WorkspaceMerger {
     return judged;
   }
 
+  private void nameWindowsWithCommits() {
+    for (MergedBudget budget : budgets.periods().all()) {
+      if (budgets.limitSet().limit(budget.limit).live()
+          && budget.window.mayHaveUndatedWorkAt(Math.max(input.nowMs(), input.timeMs()))) {
+        report.unsure.add(new MergeReport.Unsure(name, budget.name, budget.period));
+      }
+    }
+  }
+
   /** Only home has a shared window, so it lacks the keys of a holder whose image is later. */
   void nameWindowsAsUnsure() {
     for (Limit limit : budgets.limitSet().live()) {
@@ -510,7 +548,16 @@ final class WorkspaceMerger {
       keyItems.add(new RestoreItem.OfHold(name, hold));
       return;
     }
-    report.endedHolds += endedEarly && hold.expiresAtMs() > budgets.startMs() ? 1 : 0;
+    if (endedEarly && hold.expiresAtMs() > budgets.startMs()) {
+      report.endedHolds++;
+      for (MergedBudget budget :
+          budgets.hasEnded(hold) ? List.<MergedBudget>of() : budgets.periods().of(hold)) {
+        doubts.add(
+            budget.limit,
+            budget.period,
+            "a line for each hold that ended, since not all of the backup's have room");
+      }
+    }
     long endMs = endedEarly ? Math.min(hold.expiresAtMs(), imaged.imageTimeMs) : hold.expiresAtMs();
     addRecords(List.of(biller.expire(name, hold, endMs, fitsOf(hold, replay))), true);
   }

@@ -400,7 +400,11 @@ final class WorkspaceReplay {
       Stream<TimedChange> repeats =
           sorted.present.stream()
               .filter(
-                  it -> it.line().version() > budgets.imagedLimits().versionOf(it.line().name()));
+                  it ->
+                      it.line().version() == 0
+                          ? it.line().timeMs() > clocks.imageMs()
+                          : it.line().version()
+                              > budgets.imagedLimits().versionOf(it.line().name()));
       ofLimits =
           Stream.concat(sorted.missing.stream(), repeats)
               .sorted(Comparator.comparingLong(TimedChange::atMs))

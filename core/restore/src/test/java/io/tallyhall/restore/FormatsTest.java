@@ -7,6 +7,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
@@ -167,6 +168,31 @@ class FormatsTest {
                 0)));
 
     assertThat(lacking()).contains(Formats.LACKING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, false, true", "8, true, false", "9, false, false"})
+  void aReplacementThatChangesAUsersAlertsNeedsAFormatLineForFormat9(
+      int format, boolean hasLine, boolean isNamed) {
+    lines.clear();
+    LimitSpec own = DAILY.withPer(Per.SUBJECT);
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    image.beginEntry(format, 1_000);
+    image.apply(
+        new Command.Change(
+            HOME,
+            new Request.PutLimit("w", "t", own, 100, null, 0),
+            new Period(0, 86_400_000),
+            false));
+    var soft = new Request.PutLimit("w", "t", own.withSoft(true).withAlertAt(80), 100, null, 0);
+    List<LoggedChange> log =
+        new ArrayList<>(List.of(new ChangeLine("", soft.replacing(), 4_000, 0, null)));
+    if (hasLine) {
+      log.add(new LoggedChange.OfFormat(9, 2_000));
+    }
+    merge(image, log);
+
+    assertThat(lacking().contains(Formats.LACKING)).isEqualTo(isNamed);
   }
 
   private static Ledger withPlan(PlanLimit limit) {

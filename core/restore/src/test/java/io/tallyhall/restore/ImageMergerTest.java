@@ -34,6 +34,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImageMergerTest {
   private static final long NOW_MS = 1_000;
@@ -69,8 +70,28 @@ class ImageMergerTest {
         .containsExactly(60L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHoldIsLostOnlyIfANewerParentHasBilledSince(boolean committed) {
+
+    assertHoldIsLost(
+        committed,
+        committed
+            ? List.of(new Command.Commit(HOLDER.next(), Cost.of(0, 60), false, Proof.NONE))
+            : List.of());
+  }
+
   @Test
-  void aHoldThatANewerParentMayHaveEndedIsCountedAsLost() {
+  @ExpectedToFail(
+      value = "no survivor shows whose work the parent has billed",
+      withExceptions = AssertionError.class)
+  void aHoldOutlastsOtherWorkOfANewerParent() {
+    assertHoldIsLost(
+        false,
+        List.of(new Command.Admit(HOME.next(), 0, Cost.of(0, 1), 0, new byte[0], "", Proof.NONE)));
+  }
+
+  private static void assertHoldIsLost(boolean isLost, List<Command> sinceTheImage) {
     Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     home.state().advanceTo(NOW_MS);
     var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
@@ -78,6 +99,7 @@ class ImageMergerTest {
     Cost cost = home.state().accounts().find(HOME, "w").limitSet().costOf(Amounts.of("t", 60));
     home.apply(new Command.Admit(HOLDER.next(), 0, cost, 60_000, new byte[] {1}, "", Proof.NONE));
     List<byte[]> beforeTheSplit = piecesOf(home);
+    sinceTheImage.forEach(home::apply);
     Bounds child = new Bounds(HOLDER, Position.MAX);
     home.split(List.of(child));
     home.state().advanceTo(NOW_MS + 1);
@@ -86,8 +108,9 @@ class ImageMergerTest {
     merger.add(home.state().bounds(), piecesOf(home), home.state().bounds());
 
     assertThat(merger.add(Bounds.ALL, beforeTheSplit, child))
-        .noneMatch(RestoreItem.OfHold.class::isInstance);
-    assertThat(merger.report().lostHolds()).isOne();
+        .filteredOn(RestoreItem.OfHold.class::isInstance)
+        .hasSize(isLost ? 0 : 1);
+    assertThat(merger.report().lostHolds()).isEqualTo(isLost ? 1 : 0);
   }
 
   @Test

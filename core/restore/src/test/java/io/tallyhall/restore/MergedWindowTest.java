@@ -21,6 +21,6 @@ class MergedWindowTest {
     window.noteBilled(100, FIRST_MS + 5);
     window.bill(30, FIRST_MS + 10, true);
 
-    assertThat(window.merged(wholeAfterMs).totalAt(FIRST_MS + 60)).isEqualTo(total);
+    assertThat(window.merged(wholeAfterMs, FIRST_MS + 60).totalAt(FIRST_MS + 60)).isEqualTo(total);
   }
 }

@@ -17,7 +17,7 @@ public enum ChangeRule {
   }
 
   /** Whether overrides outlast the replacement of a limit by the next. */
-  boolean keepsOverrides(LimitSpec old, LimitSpec next) {
+  public boolean keepsOverrides(LimitSpec old, LimitSpec next) {
     return old.differsAtMostInCalendarOrSoftness(next)
         && (this == FORMAT_9 || old.extras().equals(next.extras()));
   }

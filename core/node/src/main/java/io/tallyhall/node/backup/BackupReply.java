@@ -86,6 +86,7 @@ public sealed interface BackupReply {
    * @param lostKeys only in a salvage: the disk is damaged, so some records will be left out
    * @param mergedAt as in {@link ReplicaInfo}
    * @param restoredAtMs when a restore brought older records; 0 if none has, and before 0.8.0
+   * @param withoutHolds the image has no open hold; false before 0.9.0
    */
   record Opened(
       Bounds bounds,
@@ -94,7 +95,8 @@ public sealed interface BackupReply {
       boolean scans,
       boolean lostKeys,
       long mergedAt,
-      long restoredAtMs)
+      long restoredAtMs,
+      boolean withoutHolds)
       implements BackupReply {}
 
   /**

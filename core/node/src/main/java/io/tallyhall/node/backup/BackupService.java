@@ -34,11 +34,7 @@ import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.records.RecordStore;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +44,9 @@ public final class BackupService {
   /** How far the time of what is restored may be ahead of the cluster's. */
   public static final long MAX_CLOCK_LAG_MS = 60_000;
 
-  private static final int MAX_EXPORTS = 4;
   private static final int MAX_COMMAND_BYTES = Replica.MAX_COMMAND_BYTES / 2;
   private static final long HOLD_MERGES_MS = 60_000;
-  private static final long IDLE_EXPORT_MS = 30_000;
+
   private static final String NO_TIME = "this node and its peers have not agreed on the time";
 
   private final Environment environment;
@@ -61,8 +56,7 @@ public final class BackupService {
   private final RecordStore records;
   private final LayoutService layout;
   private final LoadService loads;
-  private final Map<Long, ReplicaExport> exports = new HashMap<>();
-  private final Set<Long> recentlyRead = new HashSet<>();
+  private final OpenExports exports;
 
   public BackupService(
       Environment environment,
@@ -75,6 +69,7 @@ public final class BackupService {
     this.host = host;
     this.ranges = ranges;
     this.records = records;
+    this.exports = new OpenExports(environment, records);
     this.layout = new LayoutService(cluster, host);
     this.loads = new LoadService(environment, host, records);
   }
@@ -93,7 +88,7 @@ public final class BackupService {
       case BackupRequest.Scan scan ->
           read(scan.export(), reply, export -> export.scan(scan, reply));
       case BackupRequest.Close close -> {
-        close(close.export());
+        exports.close(close.export());
         reply.accept(new BackupReply.Done());
       }
       case BackupRequest.Restore restore -> restore(restore.command(), reply);
@@ -255,7 +250,7 @@ public final class BackupService {
   }
 
   private void open(BackupRequest.Open request, Consumer<BackupReply> reply) {
-    close(request.export());
+    exports.close(request.export());
     ExportSource source = sourceOf(request.range());
     if (source == null || !source.state().bounds().contains(request.bounds().first())) {
       reply.accept(new BackupReply.Failed(Status.MOVING, "this node has no such replica"));
@@ -272,52 +267,27 @@ public final class BackupService {
     } else if (source.state().restoreState().isLoading()) {
       reply.accept(
           new BackupReply.Failed(Status.CONFLICT, "a restore into this cluster has not finished"));
-    } else if (exports.size() == MAX_EXPORTS) {
-      reply.accept(busy("this node serves " + MAX_EXPORTS + " backups already"));
+    } else if (!records.canFile()) {
+      reply.accept(busy("this node's disk is too full to file its latest keys"));
+    } else if (!exports.makeRoom()) {
+      reply.accept(busy("this node serves " + OpenExports.MOST + " backups already"));
     } else {
       ReplicaExport export =
           new ReplicaExport(
               request, source, requireNonNull(host.view(request.range())).mergedAt(), records);
-      exports.put(request.export(), export);
-      closeOnceIdle(request.export(), export);
+      exports.add(request.export(), export);
       List<byte[]> tail = request.salvage() ? log.unapplied() : List.of();
       export.open(source, tail, ranges.machines().version1(), environment, reply);
     }
   }
 
   private void read(long id, Consumer<BackupReply> reply, Consumer<ReplicaExport> read) {
-    ReplicaExport export = exports.get(id);
+    ReplicaExport export = exports.use(id);
     if (export == null) {
       reply.accept(new BackupReply.Failed(Status.NOT_FOUND, "no such export is open"));
     } else {
-      recentlyRead.add(id);
+
       read.accept(export);
-    }
-  }
-
-  /** An interrupted backup must not keep an image in memory and merged files on disk. */
-  private void closeOnceIdle(long id, ReplicaExport export) {
-    environment
-        .timers()
-        .after(
-            IDLE_EXPORT_MS,
-            () -> {
-              if (!export.equals(exports.get(id))) {
-                return;
-              }
-              if (recentlyRead.remove(id)) {
-                closeOnceIdle(id, export);
-              } else {
-                close(id);
-              }
-            });
-  }
-
-  private void close(long id) {
-    recentlyRead.remove(id);
-    ReplicaExport export = exports.remove(id);
-    if (export != null) {
-      export.close();
     }
   }
 

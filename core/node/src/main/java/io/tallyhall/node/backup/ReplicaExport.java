@@ -87,6 +87,7 @@ final class ReplicaExport {
     waiting = reply;
     StateMachine.Image image = source.freeze();
     long nextSinceMs = source.nextRecordsFromMs();
+    boolean withoutHolds = source.state().holds().size() == 0;
     long restoredAtMs = source.state().restoreState().finishedAtMs();
     environment.submitContained(
         Workers.Lane.FLUSH,
@@ -105,7 +106,8 @@ final class ReplicaExport {
                   !request.salvage(),
                   lostKeys,
                   mergedAt,
-                  restoredAtMs));
+                  restoredAtMs,
+                  withoutHolds));
         },
         this::failed);
   }
@@ -137,6 +139,10 @@ final class ReplicaExport {
       waiting = reply;
       readNext(encoded, sendStored);
     }
+  }
+
+  boolean isAnswering() {
+    return waiting != null;
   }
 
   void close() {

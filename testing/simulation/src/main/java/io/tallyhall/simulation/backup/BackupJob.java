@@ -188,7 +188,11 @@ public final class BackupJob {
     failure = access.failure();
     folders.forEach(random.chance(0.5) ? MemoryDisk::powerCut : MemoryDisk::kill);
     folders.forEach(folder -> folder.setCapacity(Long.MAX_VALUE));
-    if (result.isPresent()) {
+    if (result.filter(it -> it.stretchesBehind() > 0).isPresent()) {
+      // Those still have all that they had, which the next restore checks.
+      world.reached("a round left a range behind");
+      return false;
+    } else if (result.isPresent()) {
       earlierBeganAt = beganAt;
       beganAt = start;
       salvaged = result.get().backup().salvaged();
@@ -197,7 +201,10 @@ public final class BackupJob {
     return result.isPresent();
   }
 
-  /** Returns the last part's result. With no {@code rounds} it is one proved run. */
+  /**
+   * Returns the result of a part that lags, or else of the last. With no {@code rounds} it is one
+   * proved run.
+   */
   private Backup.Result takeEachPart(ClusterAccess nodes, Backup.Options all, int rounds)
       throws IOException {
     List<Backup.Result> results = new ArrayList<>();
@@ -216,7 +223,10 @@ public final class BackupJob {
     if (results.size() > 1) {
       world.reached("backup in parts");
     }
-    return results.getLast();
+    return results.stream()
+        .filter(it -> it.stretchesBehind() > 0)
+        .findFirst()
+        .orElse(results.getLast());
   }
 
   /** A proof of the first round ends just before the last. */
