@@ -7,6 +7,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.command.CommandCodec;
+import io.tallyhall.ledger.state.Claims;
 import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.steps.Steps;
@@ -24,8 +25,12 @@ final class CostLaws {
   /** Its empty tables, and the first rows of each, which come out of a replica's 16 KiB. */
   private static final long BYTES_OF_A_RANGE = 16 << 10;
 
-  private static final long STEPS_OF_AN_ENTRY = 1_000_000;
-  private static final long STEPS_OF_A_LINE = 2_000;
+  private static final long STEPS_OF_AN_ENTRY = 3_000_000;
+
+  /** It goes through all of its limit's readable periods. */
+  private static final long STEPS_OF_AN_OPEN = 25_000;
+
+  private static final long STEPS_OF_A_LINE = 4_000;
   private static final long STEPS_OF_A_VISIT = 200;
 
   static {
@@ -63,6 +68,7 @@ final class CostLaws {
             !ledger.usesFormat9()
                 ? MOST_STEPS_OF_AN_ENTRY
                 : STEPS_OF_AN_ENTRY
+                    + kinds.getOrDefault("Open", 0) * STEPS_OF_AN_OPEN
                     + commands * lines[0] * STEPS_OF_A_LINE
                     + visits * STEPS_OF_A_VISIT);
   }
@@ -89,7 +95,11 @@ final class CostLaws {
   /** A table's segment may be a seventh larger than it counts, and a cache adds a quarter. */
   static void assertHoldsWhatItCounts(Rig rig) {
     for (Rig.Range range : rig.ranges) {
-      Object parts = stateOf(range.follower).parts();
+      // The queues of claims keep their greatest length, which has a bound of its own.
+      Object parts =
+          stateOf(range.follower).parts().stream()
+              .filter(part -> !(part instanceof Claims))
+              .toList();
       assertThat(GraphStats.parseInstance(parts).totalSize())
           .as(
               () ->

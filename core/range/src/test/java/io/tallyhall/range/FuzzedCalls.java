@@ -385,7 +385,7 @@ final class FuzzedCalls {
           new Request.ReadUsage(SHOP, null, true, new UsageWindow(nowMs - 5 * spanMs, nowMs, ""));
       case 6 -> new ReadSubject(SHOP, Party.of("ann", dice.chance(50) ? "x" : null), atMs);
       case 7 ->
-          atMs == null
+          atMs == null || !usesFormat8
               ? new ListSubjects(SHOP, home, 10)
               : new ListMembers(SHOP, Party.of("ann"), 10);
       case 8 -> new Request.ListGrants(SHOP, dice.pick(names));
