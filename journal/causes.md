@@ -149,7 +149,7 @@ A new command or meaning [waits for a cluster format](upgrades.md) that every me
 
 A bound counted calls or bytes on the wire, while the cost was heap or time on the decision thread.
 
-Each workspace has a [share of the heap](state-bounds.md), requests count as their parsed size, and tests [count the steps of one entry](bounded-entries.md). The [known issues](../docs/known-issues.md#overload) list work that is still quadratic.
+Each workspace has a [share of the heap](state-bounds.md), requests count as their parsed size, and tests [count the steps of one entry](bounded-entries.md). The [known issues](../README.md#known-issues) list work that is still quadratic.
 
 - Guarded by: `BoundedEntriesTest`, `SmallHeapTest`, `MemoryTest`
 - [Legal batches of wide charges ended a node](bugs/many-meter-names-fill-heap.md)
@@ -171,7 +171,7 @@ An exception now [costs one call or one range](containment.md), and no node. Tha
 
 A timeout that suited a near and idle peer never let a far or starved one finish.
 
-Waits [stretch by what has been measured](slow-peers.md). Nothing stops a new constant, and the [known issues](../docs/known-issues.md#distant-and-starved-nodes) list the waits that remain.
+Waits [stretch by what has been measured](slow-peers.md). Nothing stops a new constant, and the [known issues](../README.md#known-issues) list the waits that remain.
 
 - Guarded by: `SlowLinksTest`, `SlowPeerTest`, `WaitsTest`
 - [A far node was neither drained nor used for repair](bugs/far-node-never-drained.md)

@@ -871,7 +871,7 @@ A model that wrote none of these changes read the diff of every test, fixture, s
 
 ### Open faults that were given a test
 
-A slice that stays on a slow server, repairs that keep beginning copies, impatient HTTP callers, and a threshold that an outage loses are now [known issues](../docs/known-issues.md).
+A slice that stays on a slow server, repairs that keep beginning copies, impatient HTTP callers, and a threshold that an outage loses are now [known issues](../README.md#known-issues).
 Three other findings got no such test, since they are missed goals that break no promise: the [month's end](months-end.md), a split that stays on three servers of a full fleet, and [records that move for a scarce budget](split-by-steps.md#what-stands-in-the-way).
 A `final` alert of an empty period that a plan changes in an outage [has no test either](checks-of-0.8-features.md).
 

@@ -88,7 +88,7 @@ The alerts of 5 to 22 customers differed in each run. Most had only another `nex
 Both were later reproduced, by running 24 changes of plan and one expiry with and without an outage, split and unsplit.
 An empty period lost its alert only if its limit was deleted or replaced. A read then has no row for it, so the manual's promise holds.
 A period gained one if the old limit rolled over. It seems that the wallet stores the later periods before the change is made, so that they are watched with the old list.
-That and the missed threshold are [known issues](../docs/known-issues.md). An exact threshold needs the usage as of each expiry, which takes a census in a split workspace.
+That and the missed threshold are [known issues](../README.md#known-issues). An exact threshold needs the usage as of each expiry, which takes a census in a split workspace.
 
 A node that has missed a split cannot vote for the new ranges until it has heard from both peers. So if it returns as another node goes down, those ranges wait for that node, as `status` says.
 

@@ -2,7 +2,7 @@
 
 ## 0.5.0
 
-This release only fixes faults. The README lists [those that are left](../docs/known-issues.md).
+This release only fixes faults. The README lists [those that are left](../README.md#known-issues).
 
 ### Upgrading
 

@@ -1,7 +1,7 @@
 # Open leads
 
 Models found these by reading the code, the manual and this journal, mostly at 0.6.0, or saw them once and did not trace them. None has been reproduced on this release or ruled out, and none has a test.
-The bugs that are certain are in the [known issues](../docs/known-issues.md). When you settle a lead, move it there or delete it.
+The bugs that are certain are in the [known issues](../README.md#known-issues). When you settle a lead, move it there or delete it.
 
 ## Possible losses and wrong answers
 

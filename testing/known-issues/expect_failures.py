@@ -17,7 +17,7 @@ RACES = {
 
 
 def listed_in_the_manual() -> set[str]:
-    page = (ROOT / "docs/known-issues.md").read_text()
+    page = (ROOT / "README.md").read_text()
     return set(re.findall(r"known-issues/cases/([\w-]+)\.py", page))
 
 
