@@ -8,7 +8,7 @@
 
 **Fix.** Both reserve their room when they are admitted. A row reserves by its workspace's limits (`RowSizes`), and a new limit must fit all the rows that it lengthens. A waiting change reserves its new limits, with their wallets and watches. An override is admitted too, and so is a plan, which the call fuzzer found.
 
-**A cluster that this has stopped** has that state in its logs. Long rows now keep an eighth to spare, and not a half, so two of the script's three nodes came back on their 128 MB. All three did on 160 MB.
+**A cluster that this has stopped** has that state in its logs. Long rows now keep an eighth to spare, and not a half, so two of the script's three nodes came back on their 128 MB. All three did on 160 MB. A node that the scheduled changes had ended died again on its 128 MB, and came back on 256 MB. Every replica must apply what is logged, so nothing can be left out of a replay. While the state is over 5/4 of the budget, charges go on and new holds get `busy`.
 
 **Cost.** A subject with several limits counts for more, and one with a sliding limit for 580 bytes more. A split passes once over the rows that it moves. With one limit, as many subjects fit as before.
 
