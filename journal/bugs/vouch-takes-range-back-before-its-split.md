@@ -1,6 +1,6 @@
 # A `vouch` took a range back to before its split
 
-**Found by** a model, by reading. Another model then showed it in the simulation.
+**Found by** a model, by reading. Another model then showed on real processes that the vouch is accepted.
 
 **How it showed.** A range split after its disk was copied. A vouch for that copy was accepted, so the range went on with its old bounds, beside a child that has some of the same keys.
 A lost change of members left the directory with a later generation than the range's own, so it ignored the range's routes.
@@ -11,4 +11,4 @@ A lost change of members left the directory with a later generation than the ran
 
 **Cost.** Such a range needs its lost node or a salvage. A vouch takes one more round trip.
 
-**Test.** `LossyVouchTest`.
+**Tests.** `LossyVouchTest`, and the script `vouch-takes-range-back-before-its-split`.
