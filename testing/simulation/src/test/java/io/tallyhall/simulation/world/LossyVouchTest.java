@@ -33,9 +33,9 @@ class LossyVouchTest extends NodesWithLanes {
   @ValueSource(ints = {0, 1})
   void theWorkspaceHasRoomForAllButItsSurvivingKeys(int rewound) {
     splitAndPlace(rewound);
-    List<String> keys = new ArrayList<>(chargeTen("early"));
+    chargeTen("early", 1);
     MemoryDisk copy = hideAndCopy();
-    keys.addAll(chargeTen("later"));
+    List<String> keys = chargeTen("later", 90);
 
     assertThat(vouchFor(copy).refused()).isEmpty();
     world.runFor(10 * SECOND);
@@ -44,9 +44,9 @@ class LossyVouchTest extends NodesWithLanes {
         keys.stream()
             .filter(key -> ask(Request.Decide.lookup("shop", key)) == Status.FOUND)
             .count();
-    assertThat(surviving).isBetween(10L, 19L);
-    assertThat(charge("too much", 1_001 - 10 * surviving)).isEqualTo(Status.DENIED);
-    assertThat(charge("the rest", 1_000 - 10 * surviving)).isEqualTo(Status.ALLOWED);
+    assertThat(surviving).isBetween(1L, 9L);
+    assertThat(charge("too much", 991 - 90 * surviving)).isEqualTo(Status.DENIED);
+    assertThat(charge("the rest", 990 - 90 * surviving)).isEqualTo(Status.ALLOWED);
   }
 
   @Test
@@ -117,9 +117,9 @@ class LossyVouchTest extends NodesWithLanes {
     return admin(new AdminRequest.ListRanges("shop"), AdminReply.Ranges.class).ranges();
   }
 
-  private List<String> chargeTen(String prefix) {
+  private List<String> chargeTen(String prefix, long amount) {
     List<String> keys = IntStream.range(0, 10).mapToObj(i -> prefix + i).toList();
-    keys.forEach(key -> assertThat(charge(key, 10)).isEqualTo(Status.ALLOWED));
+    keys.forEach(key -> assertThat(charge(key, amount)).isEqualTo(Status.ALLOWED));
     return keys;
   }
 
