@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
@@ -33,20 +34,16 @@ class LossyVouchTest extends NodesWithLanes {
   @ValueSource(ints = {0, 1})
   void theWorkspaceHasRoomForAllButItsSurvivingKeys(int rewound) {
     splitAndPlace(rewound);
-    chargeTen("early", 1);
+    assertThat(charge(keyIn(1, "early"), 1)).isEqualTo(Status.ALLOWED);
     MemoryDisk copy = hideAndCopy();
-    List<String> keys = chargeTen("later", 90);
+    assertThat(charge(keyIn(1, "later"), 900)).isEqualTo(Status.ALLOWED);
 
     assertThat(vouchFor(copy).refused()).isEmpty();
     world.runFor(10 * SECOND);
 
-    long surviving =
-        keys.stream()
-            .filter(key -> ask(Request.Decide.lookup("shop", key)) == Status.FOUND)
-            .count();
-    assertThat(surviving).isBetween(1L, 9L);
-    assertThat(charge("too much", 991 - 90 * surviving)).isEqualTo(Status.DENIED);
-    assertThat(charge("the rest", 990 - 90 * surviving)).isEqualTo(Status.ALLOWED);
+    long rest = rewound == 0 ? 99 : 999;
+    assertThat(charge(keyIn(0, "too much"), rest + 1)).isEqualTo(Status.DENIED);
+    assertThat(charge(keyIn(0, "the rest"), rest)).isEqualTo(Status.ALLOWED);
   }
 
   @Test
@@ -117,10 +114,12 @@ class LossyVouchTest extends NodesWithLanes {
     return admin(new AdminRequest.ListRanges("shop"), AdminReply.Ranges.class).ranges();
   }
 
-  private List<String> chargeTen(String prefix, long amount) {
-    List<String> keys = IntStream.range(0, 10).mapToObj(i -> prefix + i).toList();
-    keys.forEach(key -> assertThat(charge(key, amount)).isEqualTo(Status.ALLOWED));
-    return keys;
+  private static String keyIn(int half, String prefix) {
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> prefix + i)
+        .filter(key -> Position.of("shop", key).keyHigh() >>> 63 == half)
+        .findFirst()
+        .orElseThrow();
   }
 
   private Status charge(String key, long amount) {
