@@ -98,8 +98,14 @@ class Caller:
         return texts
 
     def await_tidy_folder(self) -> None:
-        """A file stays until the one that replaces it has been synced."""
-        eventually(lambda: len(bills := self.bills()) == len({json.loads(b)["key"] for b in bills}))
+        """A running bill stays until the one that replaces it has been synced."""
+        ended = {scope.key for scope in self._scopes if not scope.is_open}
+
+        def is_tidy() -> bool:
+            keys = [it["key"] for it in map(json.loads, self.bills()) if it.get("running")]
+            return len(keys) == len({*keys} - ended)
+
+        eventually(lambda: self._is_dead or is_tidy())
 
     def check_bills(self) -> None:
         for scope in self._scopes:
@@ -201,9 +207,12 @@ class Caller:
                 scope.is_named = scope.workspace in named
             return
         for scope in self._open_scopes():
-            self._step("use", scope, amounts={OUTPUT: 1})
-            scope.exact[OUTPUT] += 1
-            eventually(lambda: self._is_safe(scope), 30)  # noqa: B023
+            # More than any earlier report, which a frozen cluster could not show.
+            self._step("use", scope, amounts={OUTPUT: scope.share + 1})
+            scope.exact[OUTPUT] += scope.share + 1
+            with suppress(AssertionError):
+                eventually(lambda: self._is_safe(scope), 30)  # noqa: B023
+            assert self._is_safe(scope), (self._name, scope, self._taken)
         self.await_tidy_folder()
         (self.remote.kill if self._fate == "is killed" else self.remote.terminate)()
         self._is_dead = True

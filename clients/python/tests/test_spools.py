@@ -123,6 +123,15 @@ def test_a_file_stays_until_its_successor_is_synced(
     assert synced == [((tmp_path / second).stat().st_ino, True), (tmp_path.stat().st_ino, True)]
 
 
+def test_a_new_runtime_without_the_folder_still_charges(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client = Client(URLS, transport=Script(ALLOWED), unchecked=Unchecked(NINE, tmp_path))
+    monkeypatch.setattr("tallyhall._base.runtime", lambda: "forked, as another user")
+    monkeypatch.setattr(os, "access", lambda *_: False)
+    assert client.charge("w", NINE)
+
+
 def test_only_a_nodes_own_proxy_matters(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("http_proxy", "proxy.invalid:1")
     monkeypatch.setenv("https_proxy", "socks5://unusable.invalid")

@@ -38,11 +38,14 @@ function textsIn(root: unknown, textFields: RegExp, skipped: RegExp): string[] {
       return value.flatMap((each) => within(each, counts));
     }
     const kind = `${(value as { type?: unknown })?.type}`;
-    if (typeof value !== "object" || !value || ArrayBuffer.isView(value) || MEDIA.test(kind)) {
+    if (typeof value !== "object" || !value || ArrayBuffer.isView(value)) {
       return [];
     }
     let reasoning: string[] = [];
-    const texts = Object.entries(value).flatMap(([name, each]) => {
+    const fields = Object.entries(value).filter(
+      ([it]) => !MEDIA.test(kind) || REPLY_FIELDS.test(it),
+    );
+    const texts = fields.flatMap(([name, each]) => {
       if (REASONING.includes(name)) {
         const mirror = within(each, true);
         reasoning = utf8Length(mirror) > utf8Length(reasoning) ? mirror : reasoning;

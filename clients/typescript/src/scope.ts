@@ -660,7 +660,7 @@ export class Scope implements Reservation {
       // The log must not hear of it, since the hold may yet be billed.
       const unlogged = new Calls((it) => this.resender.sendWithin(it, withinMs ?? Infinity));
       const answer = await unlogged.release(workspace, key);
-      if (isUndecided(answer)) {
+      if (isUndecided(answer) && !refusalBehind(answer)) {
         return answer;
       }
       this.#tally.takesBack = false;

@@ -54,7 +54,7 @@ def _texts(
             return []
         fields, texts, mirrors = fields_of(value), [], []
         if _MEDIA.search(kind := str(fields.get("type"))):
-            return []
+            fields = {name: it for name, it in fields.items() if _REPLY_FIELDS.fullmatch(str(name))}
         for name, each in fields.items():
             if name in _REASONING:
                 mirrors.append(within(each, True))

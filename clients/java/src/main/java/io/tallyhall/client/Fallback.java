@@ -65,8 +65,9 @@ final class Fallback {
     }
   }
 
-  synchronized void billed(Amounts totals) {
-    madeSafe(totals);
+  /** After the last bill, estimates in the spool that were above it are void. */
+  synchronized void billed(Amounts totals, boolean isLast) {
+    madeSafe(isLast ? totals.atLeast(spooled) : totals);
     spool.allowance.giveBack(reserve.key());
   }
 

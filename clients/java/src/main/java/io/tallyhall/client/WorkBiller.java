@@ -173,7 +173,7 @@ final class WorkBiller {
               if (!decision.isSettled()) {
                 return leaveTo(spool, bill);
               }
-              spool.billed(totals);
+              spool.billed(totals, tally.ended.isDone() && totals.equals(tally.totals()));
               return addUsage(log.answered(bill, decision), Long.MAX_VALUE)
                   .thenAccept(it -> conclude(bill, it));
             });
