@@ -17,3 +17,5 @@
 
 **Tests.** `RewoundHolderTest`, `SurvivingKeysTest`, `CallFuzzTest.norDoesOneWhoseRangesAreVouchedFor` and `LossyVouchTest`.
 The scripts are `vouch-for-home-lets-workspace-pass-its-limit`, `vouch-for-slice-spends-credit-twice` and `vouch-for-slice-with-pending-claims-stalls-workspace`.
+
+**In a restore.** A backup may have a workspace before its recount. The restore builds a new account, which has no fence, and makes overage of the usage that does not fit, as the recount would. `ImageMergerTest` has the case.

@@ -21,6 +21,7 @@ import io.tallyhall.restore.WorkLine;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoreReportsTest {
   private static final long DAY_MS = 86_400_000;
@@ -191,5 +192,21 @@ class RestoreReportsTest {
     assertBilledOnce(copy, 9);
     copy.ask(Decide.record("acme", RecordKey.of("k"), tokens(9)));
     assertThat(figures(copy, "acme", heldMs)).containsExactly(9L, 0L, 0L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the line has only the time of its report",
+      withExceptions = AssertionError.class)
+  void aHoldWhoseFirstReportCameLateKeepsItsTimeOrIsNamed() throws IOException {
+    rig.backUp(false);
+    reserve(1_000);
+    source.pause(5_000);
+    var late = (Answer.Committed) source.ask(report(40, 1).asFinal());
+    MemoryAccess copy = rig.newCluster(0);
+    var result = rig.restore(copy, billing(List.of(reported(40, late.decidedAtMs()))).guessing());
+
+    long restoredMs = ((Answer.Found) copy.ask(Decide.lookup("acme", "k"))).decidedAtMs();
+    assertThat(restoredMs == heldMs || !result.undetermined().isEmpty()).isTrue();
   }
 }

@@ -64,7 +64,8 @@ final class MergedAccount {
     long used = budget.counters().used();
     long surelyUsed =
         used + sumOf(done, it -> it.work().kind() == Work.Kind.UNDATED_USAGE ? it.fitted() : 0);
-    long cap = Math.max(imaged.cap(), surelyUsed);
+    // A recount makes overage of what does not fit.
+    long cap = budgets.awaitsARecount() ? imaged.cap() : Math.max(imaged.cap(), surelyUsed);
     used = Math.min(cap, used + sumOf(done, Call::fitted));
     List<Call> open =
         hold(

@@ -33,6 +33,7 @@ final class MergedBudgets {
   private LimitHistory history;
   private AdoptionLags lags = AdoptionLags.NONE;
   private long imagedAtMs = Long.MIN_VALUE;
+  private boolean awaitsARecount;
 
   MergedBudgets(MergeInput.Calendar calendar, Formats formats) {
     this.formats = formats;
@@ -84,6 +85,11 @@ final class MergedBudgets {
     return endedHolds.contains(source);
   }
 
+  /** If so, its holders may have used more than home has, after a vouch that lost something. */
+  boolean awaitsARecount() {
+    return awaitsARecount;
+  }
+
   LimitSet imagedLimits() {
     return imaged;
   }
@@ -105,6 +111,7 @@ final class MergedBudgets {
     }
     adopt(account.limitSet(), imageTimeMs);
     if (withCounters) {
+      awaitsARecount |= account.isFenced();
       lags = lags.followedBy(account);
       forEachPeriod(account, (budget, holder) -> budget.add(holder, imageTimeMs));
     }

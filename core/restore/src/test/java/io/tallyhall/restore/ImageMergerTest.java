@@ -15,6 +15,7 @@ import io.tallyhall.ledger.LedgerMerge;
 import io.tallyhall.ledger.budget.AccountCodec;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.Fence;
 import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.claims.DenialGrounds;
@@ -150,6 +151,46 @@ class ImageMergerTest {
         .noneMatch(RestoreItem.OfHold.class::isInstance)
         .flatMap(ImageMergerTest::countersIn)
         .containsExactly(new BudgetCounters(0, 100, 0, 0, 0));
+  }
+
+  @Test
+  void aWorkspaceThatAwaitsARecountComesBackUnfencedAndWithinItsLimit() {
+    // Home's history has lost its gift to the holder, and each has spent that budget.
+    List<Ledger> ranges = new ArrayList<>();
+    for (Position key : List.of(HOME.next(), HOLDER.next())) {
+      Ledger whole = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+      whole.beginEntry(6, NOW_MS);
+      var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
+      whole.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
+      whole.apply(
+          new Command.Admit(
+              HOME.next(),
+              0,
+              Cost.of(0, ranges.isEmpty() ? 98 : 0),
+              0,
+              new byte[0],
+              "",
+              Proof.NONE));
+      Ledger upper = whole.split(List.of(new Bounds(HOLDER, Position.MAX))).getFirst();
+      ranges.add(whole.state().bounds().contains(key) ? whole : upper);
+    }
+    Ledger home = ranges.getFirst();
+    Ledger holder = ranges.getLast();
+    holder.apply(
+        new Command.Admit(HOLDER.next(), 0, Cost.of(0, 5), 0, new byte[0], "", Proof.NONE));
+    ranges.forEach(range -> range.beginEntry(9, NOW_MS));
+    home.state()
+        .accounts()
+        .edit(home.state().accounts().find(HOME, "w"))
+        .setFence(Fence.NONE.afterALoss(1));
+
+    List<RestoreItem> items = merge(home, holder);
+
+    assertThat(items)
+        .flatMap(ImageMergerTest::countersIn)
+        .containsExactly(new BudgetCounters(0, 100, 0, 0, 3));
+    ByteReader in = new ByteReader(((RestoreItem.OfAccountPiece) items.getFirst()).bytes());
+    assertThat(AccountCodec.read(() -> in, NOW_MS).isFenced()).isFalse();
   }
 
   @Test
