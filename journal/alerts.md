@@ -96,7 +96,7 @@ It had also given the outage's later periods the old list, if a wallet's step ca
 | Leave periods unjudged while a change is due | Only a watch with its list keeps a period from being forgotten in a long outage. |
 | The late event itself corrects the watch | Chosen. It sets the limit while the wallet is still in that period, and a late PUT rewrites the lists of the periods after it. A sole holder notes its work before a late raise, as the others do. |
 
-`LateThresholdsTest` demands the same thresholds with no outage and with three, split and unsplit. One case is left by reading: a threshold that an expiry reaches is not sent if, in the same outage, an earlier period's hold then hands back enough credit.
+`LateThresholdsTest` demands the same thresholds with no outage and with three, split and unsplit. One case was left, which [release 0.9.0 mends](alerts-from-state.md#events-that-apply-late).
 
 ## A row with half a refund
 

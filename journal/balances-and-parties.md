@@ -50,7 +50,7 @@ No speed was measured.
 
 ## What remains
 
-- A split workspace may miss a dip that a cut, a waiting change or its period's end follows within one census. A restored cluster sees that dip, and sends it under the id of the earlier funding.
+- Release 0.9.0 [tells alerts from state](alerts-from-state.md), which replaces the rule of the bill that crosses.
 - If a subject's hold was open during a change of its size, a restore may judge its work by the other size, and so send another id. It does not name the workspace for that.
 - Two grants that raced may be replayed in the other order, and the next alert is then named by the other key.
 - A workspace's alerts of subjects share the webhook's line with all others, 64 at once for each lane. Beyond 8 MiB in a range, those that are dropped are arbitrary ones, and not the oldest.

@@ -78,7 +78,7 @@ class AgainstReferenceTest {
     assertThat(firstDifferences(Stories.read(story), (_, _) -> {})).isEmpty();
   }
 
-  private static EnumSet<Ingredient> ingredients(String names) {
+  static EnumSet<Ingredient> ingredients(String names) {
     return Pattern.compile("[A-Z_]+")
         .matcher(names)
         .results()
@@ -148,7 +148,7 @@ class AgainstReferenceTest {
     }
   }
 
-  private static List<StackTraceElement> origin(Throwable failure) {
+  static List<StackTraceElement> origin(Throwable failure) {
     return Arrays.stream(failure.getStackTrace()).limit(3).toList();
   }
 }

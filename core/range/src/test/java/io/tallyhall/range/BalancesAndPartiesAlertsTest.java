@@ -24,6 +24,7 @@ import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,18 +104,30 @@ class BalancesAndPartiesAlertsTest {
     final Map<Party, Long> work = new HashMap<>();
     final Map<Party, Long> sizes = new HashMap<>();
     final List<String> due = new ArrayList<>();
+    final Set<String> reached = new HashSet<>();
     long credit;
     boolean isTold;
 
     void bill(Party party, long amount) {
-      long after = work.merge(party, amount, Long::sum);
-      long size = sizes.getOrDefault(party, 200L);
+      work.merge(party, amount, Long::sum);
+      look(party);
+      grant(-amount);
+    }
+
+    void resize(Party party, long size) {
+      sizes.put(party, size);
+      look(party);
+    }
+
+    private void look(Party party) {
       for (int percent : List.of(50, 100)) {
-        if ((after - amount) * 100 < size * percent && size * percent <= after * 100) {
-          due.add(party + " at " + percent);
+        String threshold = party + " at " + percent;
+        if (work.getOrDefault(party, 0L) * 100 < sizes.getOrDefault(party, 200L) * percent) {
+          reached.remove(threshold);
+        } else if (reached.add(threshold)) {
+          due.add(threshold);
         }
       }
-      grant(-amount);
     }
 
     void grant(long amount) {
@@ -157,7 +170,7 @@ class BalancesAndPartiesAlertsTest {
         }
         case 2 -> {
           shop.ask(new SetOverride(SHOP, party, "each", 5 * amount, 0));
-          model.sizes.put(party, 5 * amount);
+          model.resize(party, 5 * amount);
         }
         case 3 -> {
           shop.ask(Decide.reserve(SHOP, key, tokens(5_000), 60_000).by(party));

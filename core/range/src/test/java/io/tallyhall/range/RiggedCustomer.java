@@ -1,8 +1,8 @@
 package io.tallyhall.range;
 
 import static io.tallyhall.range.Rig.SHOP;
-import static io.tallyhall.range.Rig.START_MS;
 import static io.tallyhall.range.Rig.tokens;
+import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
@@ -47,14 +47,40 @@ final class RiggedCustomer {
   private final NavigableSet<Long> holdEnds = new TreeSet<>();
   private long lastHoldEndMs;
   private boolean hasSubjects;
+  private boolean hasBalances;
   private long sweptAtMs;
   private boolean isInAHurry;
   private boolean isEarly;
   private int plans;
+  private final Per level;
+  private String keyPrefix = "";
+
+  /** The instant from which the history counts. */
+  long originMs = Rig.START_MS;
+
+  /** No history outlasts a month either, and a purged workspace can return within one. */
+  PeriodKind forLife = PeriodKind.LIFETIME;
+
+  RiggedCustomer() {
+    this(Per.SUBJECT);
+  }
+
+  /** A history's subjects may be the members of one subject. */
+  RiggedCustomer(Per level) {
+    this.level = level;
+  }
+
+  private Party party(@Nullable String name) {
+    return level == Per.MEMBER && name != null ? Party.of("team", name) : Party.of(name, null);
+  }
+
+  static String nameOf(Party party) {
+    return requireNonNull(party.level() == Per.MEMBER ? party.member() : party.subject());
+  }
 
   String take(Step step) {
     switch (step) {
-      case Step.Wait wait -> waitUntil(START_MS + wait.untilMs(), wait.health());
+      case Step.Wait wait -> waitUntil(originMs + wait.untilMs(), wait.health());
       case Step.Aside aside -> make(aside);
       default -> {
         pass(isEarly ? 0 : sweptAtMs - rig.millis());
@@ -74,18 +100,34 @@ final class RiggedCustomer {
     return "ok";
   }
 
+  /** Purges the workspace, so that another history can begin five days after the last. */
+  void purge() {
+    decided(() -> WorkspaceChange.delete(SHOP, true, 0));
+    originMs += 120 * Step.HOUR_MS;
+    while (rig.millis() < originMs) {
+      rig.skipTo(Math.min(originMs, rig.millis() + 26 * Step.HOUR_MS));
+      pass(rig.millis() < originMs ? 3 * SWEEP_MS : 0);
+    }
+    keyPrefix += "again-";
+  }
+
   /** A reserve that had to wait holds for that much longer. */
   Step asTaken(Step step) {
     if (step instanceof Step.Reserve it) {
       long untilMs =
-          Math.clamp(lastHoldEndMs - START_MS, it.untilMs(), it.untilMs() + Step.LATENESS_MS);
+          Math.clamp(lastHoldEndMs - originMs, it.untilMs(), it.untilMs() + Step.LATENESS_MS);
       return new Step.Reserve(it.key(), it.subject(), it.amount(), untilMs);
     }
     return step;
   }
 
-  Figures read() { // A read may lag behind what has just come due, though no decision may.
+  /** Otherwise an outage lasts until the next wait's first instant. */
+  void finishSweeps() {
     pass(sweptAtMs - rig.millis());
+  }
+
+  Figures read() { // A read may lag behind what has just come due, though no decision may.
+    finishSweeps();
     Figures figures = new Figures();
     for (LimitUsage row : rows(new Request.ReadUsage(SHOP, null, true))) {
       addBill(row.name(), row, figures);
@@ -96,15 +138,15 @@ final class RiggedCustomer {
             .forEach(grant -> figures.left(row.name(), grant.key(), grant.left()));
       }
     }
-    var ended = new UsageWindow(START_MS, rig.millis() + 1, "");
+    var ended = new UsageWindow(originMs, rig.millis() + 1, "");
     rows(new Request.ReadUsage(SHOP, null, true, ended))
         .forEach(row -> addBill(row.name(), row, figures));
     for (String subject : hasSubjects ? Histories.SUBJECTS : List.<String>of()) {
-      for (LimitUsage row : rows(new ReadSubject(SHOP, Party.of(subject), null))) {
+      for (LimitUsage row : rows(new ReadSubject(SHOP, party(subject), null))) {
         addBill(subject, row, figures);
         figures.remaining(subject, row.remaining());
         if (row.periodEndMs() != Answer.NEVER) {
-          rows(new ReadSubject(SHOP, Party.of(subject), row.periodStartMs() - 1))
+          rows(new ReadSubject(SHOP, party(subject), row.periodStartMs() - 1))
               .forEach(last -> addBill(subject, last, figures));
         }
       }
@@ -112,10 +154,10 @@ final class RiggedCustomer {
     return figures;
   }
 
-  private static void addBill(String owner, LimitUsage row, Figures figures) {
+  private void addBill(String owner, LimitUsage row, Figures figures) {
     boolean ends = row.periodEndMs() != Answer.NEVER;
-    long startMs = ends ? row.periodStartMs() - START_MS : 0;
-    long endMs = ends ? row.periodEndMs() - START_MS : Step.NEVER;
+    long startMs = ends ? row.periodStartMs() - originMs : 0;
+    long endMs = ends ? row.periodEndMs() - originMs : Step.NEVER;
     var label = new Figures.Row(owner, row.soft(), row.deleted(), startMs, endMs);
     figures.bill(label, row.used(), row.overage(), row.refunded(), row.held(), row.closed());
     PaidBy paid = row.paidBy();
@@ -143,27 +185,30 @@ final class RiggedCustomer {
   private Request request(Step step) {
     return switch (step) {
       case Step.Spend it when it.isDone() ->
-          Decide.record(SHOP, it.key(), tokens(it.amount())).by(Party.of(it.subject(), null));
+          Decide.record(SHOP, keyPrefix + it.key(), tokens(it.amount())).by(party(it.subject()));
       case Step.Spend it ->
-          Decide.charge(SHOP, it.key(), tokens(it.amount())).by(Party.of(it.subject(), null));
+          Decide.charge(SHOP, keyPrefix + it.key(), tokens(it.amount())).by(party(it.subject()));
       case Step.Reserve it ->
           Decide.reserve(
-                  SHOP, it.key(), tokens(it.amount()), START_MS + it.untilMs() - rig.millis())
-              .by(Party.of(it.subject(), null));
+                  SHOP,
+                  keyPrefix + it.key(),
+                  tokens(it.amount()),
+                  originMs + it.untilMs() - rig.millis())
+              .by(party(it.subject()));
       case Step.Report it when it.isFinal() ->
-          Decide.finalReport(SHOP, it.key(), tokens(it.total()));
+          Decide.finalReport(SHOP, keyPrefix + it.key(), tokens(it.total()));
       case Step.Report it ->
-          Decide.report(SHOP, it.key(), tokens(it.total()), 1_000)
+          Decide.report(SHOP, keyPrefix + it.key(), tokens(it.total()), 1_000)
               .growingTo(unlessZero(it.growTo()));
-      case Step.Commit it -> Decide.commit(SHOP, it.key(), tokens(it.amount()));
-      case Step.Release it -> Decide.release(SHOP, it.key());
-      case Step.Refund it -> Decide.refund(SHOP, it.key(), unlessZero(it.amount()));
+      case Step.Commit it -> Decide.commit(SHOP, keyPrefix + it.key(), tokens(it.amount()));
+      case Step.Release it -> Decide.release(SHOP, keyPrefix + it.key());
+      case Step.Refund it -> Decide.refund(SHOP, keyPrefix + it.key(), unlessZero(it.amount()));
       case Step.Grant it ->
           new Request.Grant(SHOP, it.name(), it.key(), it.amount(), instant(it.expiresAtMs()));
       case Step.TakeBack it -> new Request.TakeBack(SHOP, it.name(), it.key());
       case Step.Put it -> it.replace() ? put(it.terms()).replacing() : put(it.terms());
       case Step.Delete it -> new Request.DeleteLimit(SHOP, it.name(), null, 0);
-      case Step.Resize it -> new SetOverride(SHOP, Party.of(it.subject()), it.name(), it.size(), 0);
+      case Step.Resize it -> new SetOverride(SHOP, party(it.subject()), it.name(), it.size(), 0);
       case Step.Change it -> change(it);
       case Step.Leave _ -> WorkspaceChange.delete(SHOP, false, 0);
       case Step.Wait _, Step.Aside _ -> throw new IllegalArgumentException(step + " is no call");
@@ -194,19 +239,25 @@ final class RiggedCustomer {
 
   private LimitSpec spec(Terms terms) {
     hasSubjects |= terms.perSubject();
-    return LimitSpec.of("tokens", terms.hours() == 0 ? PeriodKind.LIFETIME : PeriodKind.HOUR)
-        .withEvery(Math.max(1, terms.hours()))
-        .withPer(terms.perSubject() ? Per.SUBJECT : Per.WORKSPACE)
-        .withSoft(terms.soft())
-        .withRollover(terms.rollover());
+    hasBalances |= terms.alerting().below() > 0;
+    LimitSpec spec =
+        LimitSpec.of("tokens", terms.hours() == 0 ? forLife : PeriodKind.HOUR)
+            .withEvery(Math.max(1, terms.hours()))
+            .withPer(terms.perSubject() ? level : Per.WORKSPACE)
+            .withSoft(terms.soft())
+            .withRollover(terms.rollover())
+            .withAlertAt(terms.alerting().at().stream().mapToLong(it -> it).toArray());
+    return hasBalances && !terms.perSubject()
+        ? spec.withAlertBelow(terms.alerting().below())
+        : spec;
   }
 
   private static Amounts unlessZero(long amount) {
     return amount == 0 ? Amounts.NONE : tokens(amount);
   }
 
-  private static @Nullable Long instant(@Nullable Long ms) {
-    return ms == null || ms == Step.NEVER ? ms : Long.valueOf(START_MS + ms);
+  private @Nullable Long instant(@Nullable Long ms) {
+    return ms == null || ms == Step.NEVER ? ms : Long.valueOf(originMs + ms);
   }
 
   private static String word(Answer answer) {
@@ -240,7 +291,7 @@ final class RiggedCustomer {
     return answers.getFirst();
   }
 
-  private void pass(long millis) {
+  void pass(long millis) {
     for (long left = millis; left > 0; left -= 20) {
       rig.tick(20);
       comeToRest();

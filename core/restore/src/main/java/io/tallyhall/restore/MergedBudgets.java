@@ -163,7 +163,8 @@ final class MergedBudgets {
     LimitSet first = homes.isLost() ? imaged : homes.limits();
     List<Limit> limits = new ArrayList<>(first.limits());
     for (Limit later : limitSet().limits().subList(limits.size(), limitSet().limits().size())) {
-      limits.add(later.changed(later.size(), false, 0).with(List.of()));
+      limits.add(
+          later.changed(later.size(), false, 0).with(List.of()).with(later.alertPast().atFirst()));
     }
     return first.with(limits, first.settings().scheduling(null), imaged.version());
   }

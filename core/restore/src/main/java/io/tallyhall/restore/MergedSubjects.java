@@ -131,7 +131,8 @@ final class MergedSubjects {
               own.override(limit, requireNonNullElse(request.size(), Sizes.UNSET), startMs);
             };
         if (isMissing) {
-          replayOf(row).addOverride(line.timeMs(), line.timeMs() + input.clockErrorMs(), override);
+          replayOf(row)
+              .addOverride(line, line.timeMs() + input.clockErrorMs(), limit, startMs, override);
         } else {
           override.makeOn(row, budgets.history().setAt(line.timeMs()));
         }
@@ -241,6 +242,7 @@ final class MergedSubjects {
   void refund(Party party, MergedBudget budget, long timeMs, Refunded refunded) {
     Limit limit = budgets.limitSet().limit(budget.limit);
     if (PartyClaims.applies(limit.spec(), party)) {
+      replayOf(rowOf(party, limit)).party = party;
       replayOf(rowOf(party, limit)).addRefund(timeMs, budget, refunded);
     }
   }
@@ -275,6 +277,7 @@ final class MergedSubjects {
                           "which of a subject's work had ended by a refund or change, to tell which alerts were sent"));
           rows.put(position, result.row());
           result.alerts().forEach(alert -> records.add(new RestoreItem.OfPartyAlert(alert)));
+          result.alerts().forEach(new AlertIdDoubts(budgets, doubts)::check);
           result
               .fits()
               .forEach(
@@ -319,7 +322,7 @@ final class MergedSubjects {
 
   private SubjectReplay replayOf(SubjectRow row) {
     return replays.computeIfAbsent(
-        row.position(), _ -> new SubjectReplay(workspace, budgets.history()));
+        row.position(), _ -> new SubjectReplay(workspace, budgets.history(), budgets.formats()));
   }
 
   private RestoreItem itemOf(SubjectRow row, long timeMs) {

@@ -13,6 +13,7 @@ import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.subjects.CrossedThresholds;
 import io.tallyhall.ledger.subjects.Destination;
 import io.tallyhall.ledger.subjects.PartyThresholds;
 import io.tallyhall.ledger.subjects.SubjectRow;
@@ -27,7 +28,9 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the logged work, refunds and overrides of one subject or member again on its row, in the
@@ -64,12 +67,13 @@ final class SubjectReplay {
   /** The row in the end, and by source and period how much of each bill fitted. */
   record Result(SubjectRow row, Map<Bill, Long> fits, List<Alert> alerts) {}
 
-  private record Step(long timeMs, Action action) {}
+  private record Step(long timeMs, BiConsumer<Result, LimitSet> action) {}
 
-  private record Unplaced(long timeMs, long throughMs, Action action) {}
+  private record Unplaced(long timeMs, long throughMs, BiConsumer<Result, LimitSet> action) {}
 
   private final String workspace;
   private final LimitHistory history;
+  private final Formats formats;
   private final List<Unplaced> unplaced = new ArrayList<>();
   private final List<Step> refunds = new ArrayList<>();
   final List<Bill> bills = new ArrayList<>();
@@ -84,7 +88,8 @@ final class SubjectReplay {
   /** As its bills name it, since a member's row lacks its subject. */
   Party party = Party.NONE;
 
-  SubjectReplay(String workspace, LimitHistory history) {
+  SubjectReplay(String workspace, LimitHistory history, Formats formats) {
+    this.formats = formats;
     this.workspace = workspace;
     this.history = history;
   }
@@ -97,9 +102,21 @@ final class SubjectReplay {
         .distinct();
   }
 
-  /** It may have been made as late as {@code throughMs}. */
-  void addOverride(long timeMs, long throughMs, Action action) {
-    unplaced.add(new Unplaced(timeMs, throughMs, action));
+  /** It may have been made as late as {@code throughMs}. {@code startMs} is that of its period. */
+  void addOverride(
+      LoggedChange.OfOverride line, long throughMs, Limit limit, long startMs, Action action) {
+    party = line.request().party();
+    unplaced.add(
+        new Unplaced(
+            line.timeMs(),
+            throughMs,
+            (result, limits) ->
+                tellAround(
+                    result,
+                    result.row.counterSince(limit, startMs),
+                    limits,
+                    line.timeMs(),
+                    () -> action.makeOn(result.row, limits))));
   }
 
   /** Work that was admitted had room, so an override that it raced goes after it. */
@@ -121,9 +138,14 @@ final class SubjectReplay {
     refunds.add(
         new Step(
             timeMs,
-            (row, limits) -> {
+            (result, limits) -> {
               Destination in = destinationOf(budget, limits);
-              row.count(in.limit(), in.period(), refund);
+              tellAround(
+                  result,
+                  withItsStart(in, budget),
+                  limits,
+                  timeMs,
+                  () -> result.row.count(in.limit(), in.period(), refund));
             }));
   }
 
@@ -195,8 +217,9 @@ final class SubjectReplay {
     for (Step step : steps) {
       LimitSet limits = history.setAt(step.timeMs);
       limits = result.row.isReadableBy(limits) ? limits : history.latest();
+      catchUp(result, limits, step.timeMs);
       result.row.repay(limits, Undecided.NOTHING);
-      step.action.makeOn(result.row, limits);
+      step.action.accept(result, limits);
       result.row.repay(
           result.row.isReadableBy(limits) ? limits : history.latest(), Undecided.NOTHING);
     }
@@ -258,16 +281,53 @@ final class SubjectReplay {
     boolean isSoft =
         LimitKind.ofOneCounter(history.latest().limit(bill.budget.limit).spec()).isSoft();
     result.fits.merge(bill, isSoft ? amount : Math.clamp(room, fitted, amount), Long::sum);
-    result.row.count(in.limit(), in.period(), Use.RECORD, 0, amount, fitted, bill.timeMs);
-    result.row.repayAsOf(in.limit(), in.period(), amount - fitted, endedAtMs);
-    if (in.limit().spec().alertsParties()) {
-      // The old cluster may have been lost before it could send them.
-      var period = new Period(bill.budget.period.startMs(), in.period().endMs());
+    Destination told = withItsStart(in, bill.budget);
+    tellAround(
+        result,
+        told,
+        limits,
+        endedAtMs,
+        () -> {
+          result.row.count(in.limit(), in.period(), Use.RECORD, 0, amount, fitted, bill.timeMs);
+          result.row.repayAsOf(in.limit(), in.period(), amount - fitted, endedAtMs);
+        });
+    if (formats.at(endedAtMs) < 9 && in.limit().spec().alertsParties()) {
       LimitSet knowing = result.row.isReadableBy(limits) ? limits : history.latest();
       result.alerts.addAll(
-          new PartyThresholds(workspace, party, knowing, in.limit(), period)
+          new CrossedThresholds(workspace, party, knowing, in.limit(), told.period())
               .crossedBy(amount, result.row, endedAtMs));
     }
+  }
+
+  /** The old cluster may have been lost before it could send the alerts of that change. */
+  private void tellAround(
+      Result result, @Nullable Destination in, LimitSet limits, long timeMs, Runnable change) {
+    if (in == null || formats.at(timeMs) < 9) {
+      change.run();
+      return;
+    }
+    LimitSet knowing = in.limit().id() < limits.limits().size() ? limits : history.latest();
+    result.alerts.addAll(
+        thresholdsOf(result, knowing, timeMs).around(in.limit(), in.period(), change).raised());
+  }
+
+  /**
+   * Before a later size repays the overage. The new cluster's sweep does this after the last step.
+   */
+  private void catchUp(Result result, LimitSet limits, long timeMs) {
+    if (formats.at(timeMs) >= 9 && !party.isNone()) {
+      result.row.follow(limits);
+      result.alerts.addAll(thresholdsOf(result, limits, timeMs).catchUp().raised());
+    }
+  }
+
+  private PartyThresholds thresholdsOf(Result result, LimitSet limits, long timeMs) {
+    return new PartyThresholds(workspace, party, limits, result.row, timeMs);
+  }
+
+  /** A successor's counter knows only the end of its period. */
+  private static Destination withItsStart(Destination in, MergedBudget budget) {
+    return new Destination(in.limit(), new Period(budget.period.startMs(), in.period().endMs()));
   }
 
   /** A line's time may be a little before its limit's PUT. */

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -367,7 +368,12 @@ final class WorkspaceMerger {
 
   /** Before format 7, an id came from the instant of its limit's first PUT, which no log has. */
   private void doubtIdsOfAlerts(SoleLedger ledger) {
+    Account home = budgets.homes().withCredit();
+    Set<Alert> imaged = Set.copyOf(home == null ? List.of() : home.alerts().unsent());
     for (Alert alert : ledger.account().alerts().unsent()) {
+      if (!imaged.contains(alert)) {
+        new AlertIdDoubts(budgets, doubts).check(alert);
+      }
       LimitUsage row = alert.usage();
       for (Limit limit : budgets.limitSet().namesakes(row.name())) {
         if (limit.id() >= budgets.imagedLimits().limits().size()

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.budget;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitExtras;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -43,6 +44,7 @@ public record AlertWatch(
    * @param listAtEnd {@code alert_at} as it stood when the period ended; null until then
    * @param denialRearmings how often a rise has followed a denial
    * @param toldBalance stands for the last alert of a low balance; 0 while the next is armed
+   * @param wasHidden see {@link AlertWatch#ofHiddenRow}
    */
   public record History(
       long takenOver,
@@ -51,22 +53,29 @@ public record AlertWatch(
       long denialRearmings,
       Denied denied,
       @Nullable Uncounted uncounted,
-      long toldBalance) {
-    private static final History NONE = new History(0, false, null, 0, Denied.NONE, null, 0);
+      long toldBalance,
+      Uncensused uncensused,
+      boolean wasHidden) {
+    private static final History NONE =
+        new History(0, false, null, 0, Denied.NONE, null, 0, Uncensused.NONE, false);
 
     private static final int HANDED_ON = 1;
     private static final int DENIED_FOLLOWS = 2;
     private static final int UNCOUNTED_FOLLOWS = 4;
     private static final int BALANCE_FOLLOWS = 8;
+    private static final int UNCENSUSED_FOLLOWS = 16;
+    private static final int WAS_HIDDEN = 32;
 
     private void write(ByteWriter out) {
       boolean hasDenied = !denied.equals(Denied.NONE);
       out.varint(takenOver)
           .u8(
               (handedOn ? HANDED_ON : 0)
+                  | (wasHidden ? WAS_HIDDEN : 0)
                   | (hasDenied ? DENIED_FOLLOWS : 0)
                   | (uncounted == null ? 0 : UNCOUNTED_FOLLOWS)
-                  | (toldBalance == 0 ? 0 : BALANCE_FOLLOWS))
+                  | (toldBalance == 0 ? 0 : BALANCE_FOLLOWS)
+                  | (uncensused.equals(Uncensused.NONE) ? 0 : UNCENSUSED_FOLLOWS))
           .optional(listAtEnd, (list, to) -> to.list(list, (percent, it) -> it.varint(percent)))
           .varint(denialRearmings);
       if (hasDenied) {
@@ -80,11 +89,21 @@ public record AlertWatch(
       if (toldBalance != 0) {
         out.fixed64(toldBalance);
       }
+      if (!uncensused.equals(Uncensused.NONE)) {
+        uncensused.write(out);
+      }
     }
 
     private static History read(ByteReader in) {
       long takenOver = in.varint();
-      int flags = in.upTo(HANDED_ON | DENIED_FOLLOWS | UNCOUNTED_FOLLOWS | BALANCE_FOLLOWS);
+      int flags =
+          in.upTo(
+              HANDED_ON
+                  | DENIED_FOLLOWS
+                  | UNCOUNTED_FOLLOWS
+                  | BALANCE_FOLLOWS
+                  | UNCENSUSED_FOLLOWS
+                  | WAS_HIDDEN);
       return new History(
           takenOver,
           (flags & HANDED_ON) != 0,
@@ -99,7 +118,9 @@ public record AlertWatch(
                   in.varint(),
                   in.varint(),
                   in.list(from -> from.upTo(LimitExtras.HIGHEST_PERCENT))),
-          (flags & BALANCE_FOLLOWS) == 0 ? 0 : in.fixed64());
+          (flags & BALANCE_FOLLOWS) == 0 ? 0 : in.fixed64(),
+          (flags & UNCENSUSED_FOLLOWS) == 0 ? Uncensused.NONE : Uncensused.read(in),
+          (flags & WAS_HIDDEN) != 0);
     }
   }
 
@@ -124,6 +145,15 @@ public record AlertWatch(
     return new AlertWatch(budget, lookAtMs, 0, cap, 0, 1, 0, History.NONE);
   }
 
+  /**
+   * For the period in which a limit was deleted, once it is put again. If that period was empty, a
+   * read has only now got its row, and only its being final is left to tell. From cluster format 9.
+   */
+  public static AlertWatch ofHiddenRow(Budget budget, List<Integer> listAtEnd) {
+    return of(budget, Answer.NEVER, 0)
+        .with(new History(0, false, listAtEnd, 0, Denied.NONE, null, 0, Uncensused.NONE, true));
+  }
+
   /** The percentages by which the period is judged. Without any, it raises no alerts. */
   public List<Integer> percentagesOf(Limit limit) {
     return Objects.requireNonNullElse(history.listAtEnd, limit.spec().extras().watchedAt());
@@ -143,7 +173,9 @@ public record AlertWatch(
             history.denialRearmings,
             history.denied,
             history.uncounted,
-            history.toldBalance));
+            history.toldBalance,
+            history.uncensused,
+            history.wasHidden));
   }
 
   public AlertWatch handedOn() {
@@ -155,7 +187,9 @@ public record AlertWatch(
             history.denialRearmings,
             history.denied,
             history.uncounted,
-            history.toldBalance));
+            history.toldBalance,
+            history.uncensused,
+            history.wasHidden));
   }
 
   /** Goes on from what was said of the same period under the limit that this one replaces. */
@@ -175,7 +209,22 @@ public record AlertWatch(
             Math.max(history.denialRearmings, old.history.denialRearmings),
             new Denied(old.history.denied.toldStage, history.denied.seen),
             null,
-            old.history.toldBalance));
+            old.history.toldBalance,
+            Uncensused.NONE,
+            false));
+  }
+
+  /** For a limit that comes back, and whose own denials must not be told again. */
+  public AlertWatch withDenialsToldIn(AlertWatch own) {
+    return new AlertWatch(
+        budget,
+        lookAtMs,
+        toldPercent,
+        cap,
+        roseIn,
+        Math.max(denialsFrom, own.denialsFrom),
+        rearmings,
+        history);
   }
 
   public AlertWatch with(Denied denied) {
@@ -187,7 +236,9 @@ public record AlertWatch(
             history.denialRearmings,
             denied,
             history.uncounted,
-            history.toldBalance));
+            history.toldBalance,
+            history.uncensused,
+            history.wasHidden));
   }
 
   public AlertWatch with(@Nullable Uncounted raise) {
@@ -199,7 +250,9 @@ public record AlertWatch(
             history.denialRearmings,
             history.denied,
             raise,
-            history.toldBalance));
+            history.toldBalance,
+            history.uncensused,
+            history.wasHidden));
   }
 
   public AlertWatch withToldBalance(long told) {
@@ -211,7 +264,25 @@ public record AlertWatch(
             history.denialRearmings,
             history.denied,
             history.uncounted,
-            told));
+            told,
+            history.uncensused,
+            history.wasHidden));
+  }
+
+  public AlertWatch with(Uncensused other) {
+    return other.equals(history.uncensused)
+        ? this
+        : with(
+            new History(
+                history.takenOver,
+                history.handedOn,
+                history.listAtEnd,
+                history.denialRearmings,
+                history.denied,
+                history.uncounted,
+                history.toldBalance,
+                other,
+                history.wasHidden));
   }
 
   private AlertWatch with(History other) {
@@ -279,7 +350,9 @@ public record AlertWatch(
             history.denialRearmings + apart,
             history.denied,
             history.uncounted,
-            history.toldBalance));
+            history.toldBalance,
+            history.uncensused,
+            history.wasHidden));
   }
 
   void write(ByteWriter out) {

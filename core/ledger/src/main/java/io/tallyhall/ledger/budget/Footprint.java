@@ -5,6 +5,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
+import io.tallyhall.ledger.limits.AlertPast;
 import io.tallyhall.ledger.limits.Join;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -44,6 +45,8 @@ public record Footprint(
   private static final int PAUSE_BYTES = 48;
   private static final int LAG_BYTES = 168;
   private static final int PEAK_BYTES = 64;
+  private static final int ALERT_PAST_BYTES = 40;
+  private static final int STINT_BYTES = 160;
   private static final int SUCCESSOR_BYTES = 256;
   private static final int PERIOD_BYTES = 264;
   private static final int LINK_BYTES = 260;
@@ -151,8 +154,15 @@ public record Footprint(
         (ofPlan ? 0 : textBytes(limit.name(), limit.spec()))
             + (long) limit.pauses().spans().size() * PAUSE_BYTES
             + (limit.sizes() == null ? 0 : (long) limit.sizes().peaks().size() * PEAK_BYTES)
+            + bytesOf(limit.alertPast())
             + limit.joins().stream().mapToLong(Join::length).sum() * PEAK_BYTES
             + (long) limit.successors().size() * SUCCESSOR_BYTES);
+  }
+
+  private static long bytesOf(AlertPast past) {
+    return past.equals(past.atFirst())
+        ? 0
+        : ALERT_PAST_BYTES + (long) past.stints().size() * STINT_BYTES;
   }
 
   static Footprint of(WalletSchedule schedule) {

@@ -5,6 +5,7 @@ import io.tallyhall.api.PaidBy;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.wallet.Usage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +45,15 @@ public final class UsageRows {
   public static @Nullable LimitUsage of(
       Account account, Budget budget, BudgetCounters sum, boolean closed, long nowMs) {
     Limit limit = account.limitSet().limit(budget.limit());
-    boolean isEmpty =
-        standing(account, budget, sum).work() + sum.refunded().amount() == 0
-            && sum.openHolds() == 0
-            && account.peek(budget).pool().adjustments().paidBy() == null;
-    return isEmpty && !limit.isLiveIn(account.peek(budget).period())
+    return isEmpty(account, budget, sum) && !limit.isLiveIn(account.peek(budget).period())
         ? null
         : evenIfEmpty(account, budget, sum, closed, nowMs);
+  }
+
+  public static boolean isEmpty(Account account, Budget budget, BudgetCounters sum) {
+    return standing(account, budget, sum).work() + sum.refunded().amount() == 0
+        && sum.openHolds() == 0
+        && account.peek(budget).pool().adjustments().paidBy() == null;
   }
 
   public static LimitUsage evenIfEmpty(
@@ -89,6 +92,29 @@ public final class UsageRows {
     return limit.live() || !pool.period().isEndless()
         ? null
         : account.wallets().paidSoFar(limit, pool, standing.work());
+  }
+
+  /** For a period that runs, and whose usage home knows without a census. */
+  public static LimitUsage asHomeKnowsIt(Account home, Budget budget, long nowMs) {
+    Allotment pool = home.peek(budget);
+    if (!home.isShared()) {
+      return evenIfEmpty(home, budget, pool.counters(), false, nowMs);
+    }
+    Usage tallied = pool.talliedUsage();
+    long room = pool.pool().adjustments().refunded();
+    long held = home.kind(budget.limit()).isSoft() ? 0 : tallied.held();
+    long used = Math.clamp(pool.pool().cap() - held, 0, Math.max(0, tallied.work()));
+    // A read moves what home has repaid from overage to used, and the holders count it as overage.
+    long repaid = Math.min(used, pool.repaid());
+    var sum =
+        new BudgetCounters(
+            0,
+            used - repaid,
+            tallied.held(),
+            tallied.holds(),
+            tallied.work() - used + repaid,
+            new Refunded(room, room));
+    return evenIfEmpty(home, budget, sum, false, nowMs);
   }
 
   /** As it stood with that limit and that much work. What was held then is not known. */

@@ -5,7 +5,12 @@ import io.tallyhall.ledger.limits.Limit;
 import java.util.List;
 
 /** Ends one wallet's credit and periods, and begins its next periods, in the order of time. */
-public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
+public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns, Witness witness) {
+  /** Sees the wallet in the last instant before each event, once its usage is counted. */
+  public interface Witness {
+    void see(Account home, int limit, long atMs);
+  }
+
   /** So that no census grows large after a long outage. */
   private static final int MOST_PERIODS = 2 * Periods.READABLE;
 
@@ -62,6 +67,7 @@ public record WalletEvents(WalletKeeper keeper, List<IdleRun> idleRuns) {
     if (dueMs > throughMs || !keeper.countOpenSpan()) {
       return false;
     }
+    witness.see(keeper.home, schedule.limit, dueMs - 1);
     if (joinsEnds && dueMs <= quietThroughMs) {
       schedule.reachedMs =
           Math.max(schedule.reachedMs, schedule.wallet.endReplacedPeriods(quietThroughMs));

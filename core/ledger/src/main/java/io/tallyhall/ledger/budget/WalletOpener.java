@@ -72,7 +72,11 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
    * @param holdsEndedThroughMs events up to then may apply first
    */
   public Readiness prepare(
-      String name, Predicate<Limit> needing, long holdsEndedThroughMs, Allowance allowance) {
+      String name,
+      Predicate<Limit> needing,
+      long holdsEndedThroughMs,
+      Allowance allowance,
+      WalletEvents.Witness witness) {
     List<Limit> withGrants =
         home.credits().withGrants(name).stream().map(CreditPools.Place::limit).toList();
     Readiness readiness = Readiness.READY;
@@ -87,9 +91,9 @@ public record WalletOpener(Account home, long nowMs, long entryMs) {
     for (WalletSchedule schedule : home.wallets().schedulesOf(name)) {
       if (schedule.isOpen()) {
         var keeper = new WalletKeeper(home, schedule, entryMs);
-        if (new WalletEvents(keeper, List.of()).advance(holdsEndedThroughMs, allowance)
+        if (new WalletEvents(keeper, List.of(), witness).advance(holdsEndedThroughMs, allowance)
             && !schedule.isOpen()) {
-          return prepare(name, needing, holdsEndedThroughMs, allowance);
+          return prepare(name, needing, holdsEndedThroughMs, allowance, witness);
         }
         readiness = readiness.and(prepare(keeper));
       }

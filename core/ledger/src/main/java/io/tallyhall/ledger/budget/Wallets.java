@@ -304,7 +304,7 @@ public record Wallets(Account account) {
     return current == null || knowsUsage(account.peek(current.limit(), current.periodEndMs() - 1));
   }
 
-  boolean knowsUsage(Allotment pool) {
+  public boolean knowsUsage(Allotment pool) {
     Tally tally = pool.peekTally();
     return !account.isShared()
         || tally.count == Tally.Count.COMPLETE

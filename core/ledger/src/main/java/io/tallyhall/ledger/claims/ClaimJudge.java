@@ -10,6 +10,7 @@ import io.tallyhall.ledger.budget.SoftHolds;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.budget.WalletRoute;
 import io.tallyhall.ledger.limits.Blame;
+import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
 import java.util.Arrays;
 import java.util.List;
@@ -106,6 +107,15 @@ public final class ClaimJudge {
     return overages == null
         ? Verdict.GRANTED
         : new Verdict(Verdict.Kind.GRANTED, 0, List.of(overages));
+  }
+
+  /** Whether that line of a new key's call would deny it even if it were the only one. */
+  public static boolean deniesAlone(
+      Account account, Needs call, int line, Evidence evidence, long nowMs) {
+    int limit = call.limit(line);
+    Cost asked = Cost.of(account.limitSet().limit(limit).meter(), call.asked(account, line));
+    var alone = new Ask(call.use(), new int[] {limit}, call.timeMs(), null, asked);
+    return decide(account, alone, evidence, Blame.FIRST, nowMs).kind() == Verdict.Kind.DENIED;
   }
 
   /** From cluster format 8: what is left of that verdict within {@link SoftHolds}. */

@@ -41,6 +41,14 @@ public sealed interface AlertCommand extends Command.OfPlans {
     }
   }
 
+  /** Judges this range's next subjects and members by their limits' changes. From format 9. */
+  record TellParties(Position home, String workspace) implements AlertCommand {
+    @Override
+    public void write(ByteWriter out) {
+      CommandCodec.start(Tag.TELL_PARTIES, this, out);
+    }
+  }
+
   /** Those alerts were taken, or are given up. */
   record Forget(Position home, String workspace, List<Position> ids) implements AlertCommand {
     @Override

@@ -59,6 +59,7 @@ public final class CommandCodec {
       case PLAN_APPLIED -> new PlanCommand.Applied(in.string(), in.varint(), in.varint());
       case REFUSE_WAITING_CHANGE ->
           new RefuseWaitingChange(at, in.string(), in.varint(), in.string());
+      case TELL_PARTIES -> new AlertCommand.TellParties(at, in.string());
       case PURGE_ROWS -> new PurgeCommand(at, in.string());
       case BOOK_GRANTS -> new BookCommand(at, in.string(), Units.read(in));
       case SETTLE_CREDIT -> CreditCommand.read(at, in);

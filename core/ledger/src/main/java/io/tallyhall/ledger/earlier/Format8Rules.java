@@ -2,6 +2,8 @@ package io.tallyhall.ledger.earlier;
 
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.subjects.SubjectRow;
 
 /** Cluster format 8, of release 0.8. Its other differences are where the rules ask for format 9. */
 class Format8Rules extends EarlyEntryRules {
@@ -9,6 +11,11 @@ class Format8Rules extends EarlyEntryRules {
   @Override
   public ChangeRule changeRule() {
     return ChangeRule.FORMAT_7;
+  }
+
+  @Override
+  public void shorten(SubjectRow row, LimitSet limitSet) {
+    row.forgetMembersSubject();
   }
 
   @Override

@@ -34,12 +34,14 @@ public record Limit(
     @Nullable Sizes sizes,
     List<Successor> successors,
     List<Join> joins,
-    boolean isOfFormat7) {
+    boolean isOfFormat7,
+    AlertPast alertPast) {
   private static final int LIVE = 1;
   private static final int HAS_PAUSES = 2;
   private static final int HAS_SUCCESSORS = 4;
   private static final int OF_FORMAT_7 = 8;
   private static final int HAS_JOINS = 16;
+  private static final int HAS_ALERT_PAST = 32;
   private static final int PAUSES_ARE_WHOLE = 64;
 
   public Limit {
@@ -64,7 +66,8 @@ public record Limit(
         sizes,
         List.of(),
         List.of(),
-        false);
+        false,
+        AlertPast.NONE);
   }
 
   /** The one period of a lifetime, sliding or concurrent limit; null for every other kind. */
@@ -77,7 +80,12 @@ public record Limit(
 
   /** Whether it is live, and may have been so at some instant of that period. */
   public boolean isLiveIn(Period period) {
-    return live && mayBeLiveFrom(period.startMs()) < period.endMs();
+    return live && wasLiveIn(period);
+  }
+
+  /** The same, even if it has been deleted since. */
+  public boolean wasLiveIn(Period period) {
+    return (live || pauses.isOngoing()) && mayBeLiveFrom(period.startMs()) < period.endMs();
   }
 
   /** The first instant from that one on at which it is not known to have been absent. */
@@ -145,7 +153,8 @@ public record Limit(
         next,
         successors,
         joins,
-        isOfFormat7);
+        isOfFormat7,
+        alertPast);
   }
 
   Limit with(LimitExtras extras) {
@@ -162,7 +171,8 @@ public record Limit(
         sizes,
         successors,
         joins,
-        isOfFormat7);
+        isOfFormat7,
+        alertPast);
   }
 
   Limit ofFormat7() {
@@ -179,7 +189,8 @@ public record Limit(
         sizes,
         successors,
         joins,
-        true);
+        true,
+        alertPast);
   }
 
   Limit with(Sizes newSizes) {
@@ -196,7 +207,8 @@ public record Limit(
         newSizes,
         successors,
         joins,
-        isOfFormat7);
+        isOfFormat7,
+        alertPast);
   }
 
   public Limit with(List<Successor> others) {
@@ -213,7 +225,26 @@ public record Limit(
         sizes,
         others,
         joins,
-        isOfFormat7);
+        isOfFormat7,
+        alertPast);
+  }
+
+  public Limit with(AlertPast other) {
+    return new Limit(
+        id,
+        name,
+        meter,
+        spec,
+        createdAtMs,
+        size,
+        version,
+        live,
+        pauses,
+        sizes,
+        successors,
+        joins,
+        isOfFormat7,
+        other);
   }
 
   Limit withJoins(List<Join> others) {
@@ -230,7 +261,8 @@ public record Limit(
         sizes,
         successors,
         others,
-        isOfFormat7);
+        isOfFormat7,
+        alertPast);
   }
 
   /** Whether it was deleted at that instant for the other, which keeps its overrides. */
@@ -262,7 +294,8 @@ public record Limit(
         sizes,
         successors,
         joins,
-        isOfFormat7);
+        isOfFormat7,
+        alertPast);
   }
 
   /** As its home has it after losing it: deleted, older than its namesakes, and linked to none. */
@@ -320,6 +353,7 @@ public record Limit(
             | (pauses.isWhole() ? PAUSES_ARE_WHOLE : 0)
             | (successors.isEmpty() ? 0 : HAS_SUCCESSORS)
             | (joins.isEmpty() ? 0 : HAS_JOINS)
+            | (alertPast.equals(AlertPast.NONE) ? 0 : HAS_ALERT_PAST)
             | (isOfFormat7 ? OF_FORMAT_7 : 0));
     if (!pauses.isEmpty()) {
       pauses.write(out);
@@ -332,6 +366,9 @@ public record Limit(
     }
     if (!joins.isEmpty()) {
       out.list(joins, Join::write);
+    }
+    if (!alertPast.equals(AlertPast.NONE)) {
+      alertPast.write(out);
     }
   }
 
@@ -359,6 +396,7 @@ public record Limit(
         spec.isPooled() ? null : Sizes.read(in),
         (flags & HAS_SUCCESSORS) == 0 ? List.of() : in.list(Successor::read),
         (flags & HAS_JOINS) == 0 ? List.of() : in.list(Join::read),
-        (flags & OF_FORMAT_7) != 0);
+        (flags & OF_FORMAT_7) != 0,
+        (flags & HAS_ALERT_PAST) == 0 ? AlertPast.NONE : AlertPast.read(in));
   }
 }

@@ -90,6 +90,7 @@ final class AccountRules {
   private boolean needsAReview(Command.OnAccount command) {
     return switch (command) {
       case Command.Open open -> !ledger.usesFormat8() || ledger.timeMs() < open.period().endMs();
+      case AlertCommand.TellParties _ -> false;
       case AlertCommand.Forget _ -> !ledger.usesFormat9();
       default -> true;
     };
@@ -111,7 +112,9 @@ final class AccountRules {
     Position home = command.home();
     boolean here =
         (command instanceof Command.Change
-                || (command instanceof Command.OfPlans && !(command instanceof PurgeCommand))
+                || (command instanceof Command.OfPlans
+                    && !(command instanceof PurgeCommand
+                        || command instanceof AlertCommand.TellParties))
                 || command instanceof Command.Judge
                 || command instanceof Command.Expect
                 || command instanceof Command.Owe)
@@ -121,6 +124,11 @@ final class AccountRules {
       return Outcome.Plain.MOVED;
     }
     Account found = accounts.find(home, command.workspace());
+    if (found != null
+        && command instanceof WorkspaceCommand
+        && found.changeDueAtMs() <= ledger.timeMs()) {
+      found = new PastLooks(ledger).atAll(found, found.changeDueAtMs() - 1);
+    }
     Account account =
         found == null
             ? accounts.blank(home, command.workspace(), ledger)
@@ -161,6 +169,11 @@ final class AccountRules {
       case AlertCommand.Forget forget -> {
         if (account.hasAlerts()) {
           accounts.edit(account).setAlerts(account.alerts().without(Set.copyOf(forget.ids())));
+        }
+      }
+      case AlertCommand.TellParties _ -> {
+        if (account.untoldFrom() != null) {
+          new PartyLooks(ledger, accounts.edit(account)).sweepSome();
         }
       }
       case PurgeCommand _ -> {
@@ -245,7 +258,7 @@ final class AccountRules {
   static void adopt(LedgerState ledger, Account holder, LimitSet ofHome) {
     Rulebook.of(ledger).noteLag(holder, ofHome, ledger.timeMs());
     if (ledger.usesFormat8()) {
-      UncountedRaises.beforeAdopting(holder, ofHome);
+      UncountedRaises.beforeAdopting(ledger, holder, ofHome);
     }
     holder.adopt(ofHome);
   }
@@ -265,10 +278,14 @@ final class AccountRules {
     return ledger.asOf(
         atMs,
         () -> {
+          boolean hasWaited = before.changeDueAtMs() <= ledger.timeMs();
           Outcome outcome = change.get();
           Account home = requireNonNullElse(accounts.find(before.slot(), before.name()), before);
           if (rules().hasWallets() && !home.order().isAnnounced()) {
             accounts.edit(home).order().announce();
+          }
+          if (hasWaited && outcome instanceof Outcome.Changed) {
+            new PastLooks(ledger).atAll(home, ledger.timeMs());
           }
           return outcome;
         });

@@ -20,7 +20,20 @@ final class AlertGauge {
 
   /** The same, of an earlier limit of that period. */
   static int percentOf(long limit, LedgerState ledger, Account home, AlertWatch watch, long work) {
-    long refunded = ledger.usesFormat8() ? refundedRoom(home, watch) : 0;
+    int percent =
+        percentOf(limit, watch, work, ledger.usesFormat8() ? refundedRoom(home, watch) : 0);
+    // A deleted limit gets no room from the refunds of those that it had replaced.
+    return ledger.usesFormat9()
+            && watch.history().takenOver() > 0
+            && !home.limitSet().limit(watch.budget().limit()).live()
+        ? Math.min(
+            percent,
+            percentOf(
+                limit, watch, work, home.peek(watch.budget()).pool().adjustments().refunded()))
+        : percent;
+  }
+
+  private static int percentOf(long limit, AlertWatch watch, long work, long refunded) {
     // A census may be from before the work that a refund has just taken back.
     long standing = Math.max(0, work + watch.history().takenOver() - refunded);
     long cap = limit - refunded;

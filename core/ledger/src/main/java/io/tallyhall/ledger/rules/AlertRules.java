@@ -6,7 +6,6 @@ import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
-import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.budget.Alerts;
@@ -15,20 +14,23 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.ledger.budget.Denials;
+import io.tallyhall.ledger.budget.Evidence;
 import io.tallyhall.ledger.budget.Refunded;
+import io.tallyhall.ledger.budget.Uncensused;
+import io.tallyhall.ledger.budget.Uncensused.ArmedBalance;
 import io.tallyhall.ledger.budget.UsageRows;
+import io.tallyhall.ledger.claims.ClaimJudge;
+import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.command.AlertCommand.Count;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.state.LedgerState;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -90,13 +92,37 @@ public class AlertRules {
     }
   }
 
+  /** Before that limit is put again. See {@link AlertWatch#ofHiddenRow}. */
+  static void watchHiddenRow(Account home, Limit put, long nowMs) {
+    Limit deleted = home.limitSet().find(put.name(), put.spec());
+    long lastMs = deleted == null ? nowMs : deleted.liveUntilMs();
+    if (deleted != null
+        && deleted.hasAlerts()
+        && lastMs < nowMs
+        && home.hasPeriod(deleted.id(), lastMs)) {
+      Allotment pool = home.peek(deleted.id(), lastMs);
+      if (pool.period().endMs() <= nowMs
+          && deleted.wasLiveIn(pool.period())
+          && home.alerts().watchOf(deleted.id(), pool) == null) {
+        replace(
+            home,
+            List.of(
+                AlertWatch.ofHiddenRow(
+                    home.budgetAt(deleted.id(), lastMs), deleted.spec().extras().watchedAt())));
+      }
+    }
+  }
+
   /** After that limit is put. The period may be over before home next looks at it. */
-  static void watchFrom(Account home, Limit put, long nowMs) {
+  static void watchFrom(LedgerState ledger, Account home, Limit put) {
+    long nowMs = ledger.timeMs();
     if (put.hasAlerts()
         || home.alerts().watches().stream().anyMatch(it -> it.budget().limit() == put.id())) {
       Budget current = home.budgetAt(put.id(), nowMs);
-      if (home.alerts().watchOf(put.id(), home.peek(current)) == null) {
-        replace(home, List.of(watchOf(home, current)));
+      // If the change is late, a look may have found the period over, and its limit deleted.
+      if (ledger.usesFormat9() || home.alerts().watchOf(put.id(), home.peek(current)) == null) {
+        replace(
+            home, List.of(watchOf(home, current).lookingAt(home.peek(current).period().endMs())));
       }
     }
   }
@@ -107,18 +133,17 @@ public class AlertRules {
   }
 
   /** For two budgets of one period, whose usage home knows. No alert comes twice in it. */
-  static void carryOver(Account home, Budget from, Budget to) {
+  static void carryOver(LedgerState ledger, Account home, Budget from, Budget to) {
     AlertWatch old = home.alerts().watchOf(from.limit(), home.peek(from));
     if (old == null && !home.limitSet().limit(to.limit()).hasAlerts()) {
       return;
     }
     old = watchOf(home, from);
     long takenOver = old.history().takenOver() + home.peek(from).taken() - home.peek(to).taken();
+    AlertWatch own = watchOf(home, to);
+    AlertWatch next = own.after(old, Math.clamp(takenOver, 0, Rules.MAX_AMOUNT));
     replace(
-        home,
-        List.of(
-            old.handedOn(),
-            watchOf(home, to).after(old, Math.clamp(takenOver, 0, Rules.MAX_AMOUNT))));
+        home, List.of(old.handedOn(), ledger.usesFormat9() ? next.withDenialsToldIn(own) : next));
   }
 
   /** A new one, if there is none. */
@@ -134,7 +159,7 @@ public class AlertRules {
     var balance = new LowBalance(home, limit, pool);
     long mark = limit.spec().extras().lowBalance() == 0 ? 0 : LowBalance.markOf(balance.id());
     return AlertWatch.of(budget, pool.period().endMs(), pool.pool().cap())
-        .withToldBalance(mark != 0 && balance.isTold(mark) ? mark : 0);
+        .withToldBalance(mark != 0 && LowBalance.isTold(home, mark) ? mark : 0);
   }
 
   private static void replace(Account home, List<AlertWatch> watches) {
@@ -171,8 +196,24 @@ public class AlertRules {
         > watch.toldPercent();
   }
 
-  /** At the holder that has denied a key, which must be ready to be changed. */
-  static void noteDenial(LedgerState ledger, Account account, int limit, long timeMs) {
+  /**
+   * At the holder that has denied a key, which must be ready to be changed. From cluster format 9,
+   * each limit that is known to lack room has denied it, and not only the one that is named.
+   */
+  static void noteDenials(
+      LedgerState ledger, Account account, Needs call, int named, Evidence evidence) {
+    for (int line = 0; account.hasAlerts() && line < call.lineCount(); line++) {
+      int limit = call.limit(line);
+      if (line == named
+          || (ledger.usesFormat9()
+              && account.limitSet().limit(limit).hasAlerts()
+              && ClaimJudge.deniesAlone(account, call, line, evidence, ledger.timeMs()))) {
+        noteDenial(ledger, account, limit, call.timeMs());
+      }
+    }
+  }
+
+  private static void noteDenial(LedgerState ledger, Account account, int limit, long timeMs) {
     if (!account.hasAlerts() || !account.limitSet().limit(limit).hasAlerts()) {
       return;
     }
@@ -215,7 +256,7 @@ public class AlertRules {
     Map<Budget, Count> counted = new HashMap<>();
     counts.forEach(count -> counted.put(count.budget(), count));
     List<AlertWatch> kept = new ArrayList<>();
-    WatchChain chain = new WatchChain(home, watches(), chainedAsOfMs());
+    WatchChain chain = new WatchChain(ledger, home, watches(), chainedAsOfMs());
     for (AlertWatch before : chain.watches()) {
       Limit limit = home.limitSet().limit(before.budget().limit());
       Allotment pool = home.peek(before.budget());
@@ -227,9 +268,11 @@ public class AlertRules {
       // No range decides anything between a waiting change's instant and its step.
       long decidedUntilMs =
           ledger.usesFormat8() && !ended ? Math.min(nowMs, home.changeDueAtMs() - 1) : nowMs;
-      boolean hasItsLimit = UsageRows.hasItsLimit(home, limit.id(), pool, decidedUntilMs);
+      boolean hasItsLimit =
+          UsageRows.hasItsLimit(home, limit.id(), pool, decidedUntilMs)
+              && !isAtItsChange(limit, pool);
       AlertWatch watch =
-          before
+          armed(before, limit, pool)
               .withCap(
                   capToJudgeBy(before, limit, hasItsLimit),
                   home.roomVersion(),
@@ -259,6 +302,15 @@ public class AlertRules {
     List<Alert> unsent = home.alerts().unsent();
     return new Alerts(
         kept, raised.isEmpty() ? unsent : Stream.concat(unsent.stream(), raised.stream()).toList());
+  }
+
+  /** Credit may have ended at the waiting change's own instant, and no time lies between them. */
+  private boolean isAtItsChange(Limit limit, Allotment pool) {
+    long changeMs = home.changeDueAtMs();
+    return ledger.usesFormat9()
+        && changeMs <= nowMs
+        && changeMs < pool.period().endMs()
+        && home.wallets().timeOf(limit.id()) == changeMs;
   }
 
   /**
@@ -309,8 +361,12 @@ public class AlertRules {
 
   /** Null once the period is final. */
   private @Nullable AlertWatch look(AlertWatch before, Limit limit, Count count, long version) {
+    boolean wasHidden = before.history().wasHidden();
+    if (wasHidden && !UsageRows.isEmpty(home, count.budget(), count.sum())) {
+      return null;
+    }
     LimitUsage row =
-        tellsOfAnEmptyRow(limit, count.budget())
+        wasHidden || tellsOfAnEmptyRow(limit, count.budget())
             ? UsageRows.evenIfEmpty(home, count.budget(), count.sum(), count.closed(), nowMs)
             : UsageRows.of(home, count.budget(), count.sum(), count.closed(), nowMs);
     if (row == null) {
@@ -321,7 +377,7 @@ public class AlertRules {
         before.history().handedOn() && !limit.live()
             ? before
             : tellThresholds(before, limit, row, percent, version);
-    watch = tellDenial(watch, limit, row, percent, count.sum().denials());
+    watch = wasHidden ? watch : tellDenial(watch, limit, row, percent, count.sum().denials());
     watch = tellBalance(watch, limit, row);
     if (!row.closed() || (row.remaining() > 0 && hasCreditToHandOn(limit, count.budget()))) {
       return watch;
@@ -332,11 +388,11 @@ public class AlertRules {
 
   private AlertWatch tellBalance(AlertWatch watch, Limit limit, LimitUsage row) {
     Allotment pool = home.peek(watch.budget());
-    // A change that is due may have replaced this balance, and a receiver may pay for the alert.
-    if (limit.spec().extras().lowBalance() == 0
-        || !limit.live()
-        || home.changeDueAtMs() <= nowMs
-        || !pool.period().contains(nowMs)) {
+    ArmedBalance armed = watch.history().uncensused().balance();
+    if (armed != null && (!limit.live() || pool.period().endMs() <= nowMs)) {
+      return tell(armed, watch.cap() - watch.history().takenOver(), watch, row)
+          .with(watch.history().uncensused().withBalance(armed.afterACensus()));
+    } else if (limit.spec().extras().lowBalance() == 0 || !runs(limit, pool)) {
       return watch;
     }
     var balance = new LowBalance(home, limit, pool);
@@ -346,21 +402,74 @@ public class AlertRules {
       return watch;
     }
     Position id = balance.id();
+    if (isLow) {
+      raiseUnlessTold(id, balance.after(work), row);
+    }
     long mark = LowBalance.markOf(id);
-    boolean isTold = balance.isTold(mark);
-    if (isLow && !isTold) {
+    return watch.withToldBalance(isLow || LowBalance.isTold(home, mark) ? mark : 0);
+  }
+
+  /** A change that is due may have replaced its balance, and a receiver may pay for the alert. */
+  private boolean runs(Limit limit, Allotment pool) {
+    return limit.live() && nowMs < home.changeDueAtMs() && pool.period().contains(nowMs);
+  }
+
+  private AlertWatch tell(ArmedBalance armed, long cap, AlertWatch watch, LimitUsage row) {
+    long balance = Math.max(0, cap - row.used() - row.overage());
+    if (balance >= armed.below()) {
+      return watch;
+    }
+    raiseUnlessTold(armed.id(), balance, row);
+    return watch.withToldBalance(LowBalance.markOf(armed.id()));
+  }
+
+  private void raiseUnlessTold(Position id, long balance, LimitUsage row) {
+    if (!LowBalance.isTold(home, LowBalance.markOf(id))
+        && raised.stream().noneMatch(it -> it.id().equals(id))) {
       raised.add(
           new Alert(
-              id,
-              Alert.Type.LOW_BALANCE,
-              nowMs,
-              home.name(),
-              0,
-              row,
-              Party.NONE,
-              balance.after(work)));
+              id, Alert.Type.LOW_BALANCE, raisedAtMs(), home.name(), 0, row, Party.NONE, balance));
     }
-    return watch.withToldBalance(isLow || isTold ? mark : 0);
+  }
+
+  /**
+   * A split workspace's next census may come after the period's end or the limit's deletion. A
+   * wallet counts the work before either, and needs no such note.
+   */
+  private AlertWatch armed(AlertWatch watch, Limit limit, Allotment pool) {
+    if (!ledger.usesFormat9() || !runs(limit, pool)) {
+      return watch;
+    }
+    long below = limit.spec().extras().lowBalance();
+    ArmedBalance armed =
+        below > 0 && home.isShared() && home.wallets().openFor(limit) == null
+            ? new ArmedBalance(new LowBalance(home, limit, pool).id(), below, false)
+            : null;
+    return watch.with(watch.history().uncensused().withBalance(armed));
+  }
+
+  /** For {@link PastLooks}: the changed watch of a period that runs, and the new alerts. */
+  Alerts lookAtOne(AlertWatch before, Limit limit) {
+    Allotment pool = home.peek(before.budget());
+    AlertWatch watch =
+        armed(before, limit, pool)
+            .withCap(withTakenOver(before, pool.pool().cap()), home.roomVersion(), true);
+    if (home.wallets().knowsUsage(pool)
+        && watch.history().uncounted() == null
+        && UsageRows.hasItsLimit(home, limit.id(), pool, nowMs)) {
+      LimitUsage row = UsageRows.asHomeKnowsIt(home, watch.budget(), nowMs);
+      long work = row.used() + row.overage();
+      if (home.isShared()) {
+        watch = watch.with(watch.history().uncensused().withLeastWork(work));
+      }
+      int percent = AlertGauge.percent(ledger, home, watch, work);
+      watch = tellThresholds(watch, limit, row, percent, home.roomVersion());
+      // A receiver would pay once for each idle period of an outage.
+      boolean wasIdle =
+          withTakenOver(watch, work) == 0 && pool.period().endMs() <= ledger.entryTimeMs();
+      watch = wasIdle ? watch : tellBalance(watch, limit, row);
+    }
+    return new Alerts(List.of(watch), raised);
   }
 
   /** See {@link UncountedRaises}. */
@@ -380,7 +489,16 @@ public class AlertRules {
         told = threshold;
       }
     }
-    return watch.withToldPercent(told).with((AlertWatch.Uncounted) null);
+    AlertWatch judged = watch.withToldPercent(told).with((AlertWatch.Uncounted) null);
+    Uncensused notes = watch.history().uncensused();
+    return notes.beforeChange() == null
+        ? judged
+        : tell(
+                notes.beforeChange(),
+                raise.cap(),
+                judged,
+                UsageRows.before(raise.cap(), work, home, count.budget(), count.sum()))
+            .with(notes.withBeforeChange(null));
   }
 
   private AlertWatch tellDenial(
@@ -411,8 +529,10 @@ public class AlertRules {
     }
     if (reached > watch.toldPercent()) {
       return watch.withToldPercent(reached);
-    } else if (version < watch.roseIn()) {
-      // A census from before the rise may lack work that still reaches the threshold.
+    } else if (version < watch.roseIn()
+        || row.used() + row.overage() < watch.history().uncensused().leastWork()) {
+      // A census from before the rise or a wallet's count may lack work that still reaches the
+      // threshold.
       return watch;
     }
     return watch.withToldPercent(stillTold(watch, limit, percent));
@@ -453,39 +573,20 @@ public class AlertRules {
     return place.credits().outlastsItsPeriod() && home.credits().heirOf(place) != null;
   }
 
-  /**
-   * The id follows from the cause, so a restored cluster gives it again.
-   *
-   * @param percent a threshold, or the stage of a denial
-   */
+  /** {@code percent} is a threshold, or the stage of a denial. */
   private void raise(Alert.Type type, int percent, long rearmings, Limit limit, LimitUsage row) {
-    List<Object> cause = new ArrayList<>(List.of(type, percent, rearmings));
-    cause.addAll(periodOf(limit, row));
     raised.add(
         new Alert(
-            Position.of(home.name(), cause.toString()),
+            AlertIds.of(home, type, percent, rearmings, limit, row),
             type,
-            nowMs,
+            raisedAtMs(),
             home.name(),
             type == Alert.Type.THRESHOLD ? percent : 0,
             row));
   }
 
-  /**
-   * A log has a limit's creation only roughly. Its day is enough to tell a lifetime from one that
-   * was purged. Older limits keep the ids that their receivers may have.
-   */
-  private static List<Object> periodOf(Limit limit, LimitUsage row) {
-    if (!limit.isOfFormat7()) {
-      return List.of(limit.id(), limit.createdAtMs(), row.periodStartMs());
-    }
-    ByteWriter spec = new ByteWriter();
-    limit.spec().identity().write(spec);
-    return List.of(
-        limit.name(),
-        HexFormat.of().formatHex(spec.toArray()),
-        limit.lifetime() == null
-            ? row.periodStartMs()
-            : TimeUnit.MILLISECONDS.toDays(limit.createdAtMs()));
+  /** An alert is resent for a day from then, so one of an outage must not be dated back. */
+  private long raisedAtMs() {
+    return ledger.usesFormat9() ? Math.max(nowMs, ledger.entryTimeMs()) : nowMs;
   }
 }

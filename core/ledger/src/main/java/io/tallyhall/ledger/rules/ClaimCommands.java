@@ -206,7 +206,7 @@ record ClaimCommands(
     }
 
     if (verdict.kind() == Verdict.Kind.DENIED && claim.kind() == Claim.Kind.ADMISSION) {
-      AlertRules.noteDenial(ledger, home, claim.limit(verdict.deniedLine()), claim.timeMs());
+      AlertRules.noteDenials(ledger, home, claim, verdict.deniedLine(), evidence);
     }
     var wallets = new WalletCalls(ledger, home);
     boolean calledAWallet = false;

@@ -152,6 +152,7 @@ final class HoldRules {
       return Outcome.Plain.SHORT;
     }
     effects.countAlone(account, ask, verdict);
+    lookIfOverdue(account, hold);
     Fit fit = Fit.of(work, ask, verdict, account.limitSet());
     own.count(ask, fit.charged());
     return effects.become(hold.position(), hold.details(), wanted.with(fit), ledger.timeMs());
@@ -242,8 +243,18 @@ final class HoldRules {
         Verdict.GRANTED,
         account.keepsOrder() ? holds.endOf(hold, ledger.timeMs()) : hold.expiresAtMs(),
         hold.id());
+    lookIfOverdue(account, hold);
     if (hold.details() != null) {
       budgetsOf(account, hold).count(hold.askToEnd(work), work);
+    }
+  }
+
+  /** After its end is counted. Its period may be over before the next review. */
+  private void lookIfOverdue(Account account, HoldTerms hold) {
+    if (account.hasAlerts() && !account.isShared() && hold.expiresAtMs() <= ledger.timeMs()) {
+      for (int limit : hold.limits()) {
+        new PastLooks(ledger).at(account, limit, holds.endOf(hold, ledger.timeMs()) - 1);
+      }
     }
   }
 

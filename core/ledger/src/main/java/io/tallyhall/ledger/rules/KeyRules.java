@@ -124,7 +124,7 @@ final class KeyRules {
       } else if (verdict.kind() == Verdict.Kind.AGAIN) {
         return Outcome.Plain.SHORT;
       } else if (verdict.kind() != Verdict.Kind.GRANTED) {
-        return deny(call, account, ask.limit(verdict.deniedLine()), timeMs);
+        return deny(call, account, ask, verdict.deniedLine(), ofParty);
       }
       ofParty.count(ask, cost);
     }
@@ -176,11 +176,14 @@ final class KeyRules {
             || SoftHolds.areWithinItsShare(account, limits, cost, timeMs));
   }
 
-  private Outcome deny(CommandRow call, Account account, int limit, long timeMs) {
-    if (account.limitSet().limit(limit).hasAlerts() && new AlertWork(ledger, account).isSpent()) {
+  private Outcome deny(CommandRow call, Account account, Ask ask, int line, PartyBudgets ofParty) {
+    int limit = ask.limit(line);
+    long timeMs = ask.timeMs();
+    if (account.hasAlerts() && new AlertWork(ledger, account).isSpent()) {
       return Outcome.Wait.ALLOWANCE_IS_SPENT;
     }
-    AlertRules.noteDenial(ledger, account, limit, timeMs);
+    AlertRules.noteDenials(ledger, account, ask, line, call.proof);
+    ofParty.noteDenial();
     long resetsAtMs = account.peek(limit, timeMs).period().endMs();
     var denied = new KeyRecord.Denied(timeMs, call.isReserve(), call.cost(), limit, resetsAtMs);
     return effects.become(call.position, call.details, denied, timeMs);

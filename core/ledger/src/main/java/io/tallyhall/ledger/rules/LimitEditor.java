@@ -83,15 +83,18 @@ public class LimitEditor {
   /** Returns the limit as it is to be put. */
   protected Limit prepare(Limit limit, Period current) {
     AlertRules.keepListsOfEndedPeriods(ledger, account, limit);
+    if (ledger.usesFormat9()) {
+      AlertRules.watchHiddenRow(account, limit, ledger.timeMs());
+    }
     if (ledger.usesFormat8()) {
-      UncountedRaises.beforePutting(account, limit, ledger.timeMs());
+      UncountedRaises.beforePutting(ledger, account, limit);
     }
     return limit;
   }
 
   protected void watchForAlerts(Limit put) {
-    AlertRules.watchFrom(account, put, ledger.timeMs());
-    if (ledger.usesFormat8() && account.hasAlerts()) {
+    AlertRules.watchFrom(ledger, account, put);
+    if (ledger.usesFormat8() && !ledger.usesFormat9() && account.hasAlerts()) {
       Alerts.followLateChange(account, put.id(), ledger.timeMs(), ledger.entryTimeMs());
     }
   }
@@ -134,7 +137,7 @@ public class LimitEditor {
   /** Their wallet lets the two share a size, so only the alerts are left to carry over. */
   protected void succeed(Budget from, Budget to) {
     if (account.peek(from).period().hasBoundsOf(account.peek(to).period())) {
-      AlertRules.carryOver(account, from, to);
+      AlertRules.carryOver(ledger, account, from, to);
     }
   }
 

@@ -1,18 +1,15 @@
 package io.tallyhall.ledger.rules;
 
-import io.tallyhall.api.Alert;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.limits.Limit;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The alert of {@code alert_below} in one period. It comes once for each <i>funding</i>: the latest
- * grant, the size, and the period if that has a size. Its id follows from the funding alone, so no
- * order of work, holds or censuses can give one top-up two ids.
+ * grant, the latest change of size, and the period if that has a size. Its id follows from the
+ * funding alone, so no order of work, holds or censuses can give one top-up two ids.
  */
 record LowBalance(Account home, Limit limit, Allotment pool) {
   /** Whether that much work may take the balance below the amount. It is quick, for every call. */
@@ -32,24 +29,7 @@ record LowBalance(Account home, Limit limit, Allotment pool) {
   }
 
   Position id() {
-    long size = pool.pool().size();
-    String grant = home.wallets().latestGrant(limit);
-    // A workspace that comes back after a purge must not repeat the ids of its first life.
-    long day =
-        grant.isEmpty()
-            ? TimeUnit.MILLISECONDS.toDays(home.limitSet().akinTo(limit).getFirst().createdAtMs())
-            : 0;
-    List<Object> funding =
-        List.of(
-            Alert.Type.LOW_BALANCE,
-            limit.name(),
-            limit.spec().meter(),
-            limit.spec().extras().lowBalance(),
-            size,
-            size > 0 ? pool.period().endMs() : 0,
-            day,
-            grant);
-    return Position.of(home.name(), funding.toString());
+    return AlertIds.ofLowBalance(home, limit, pool);
   }
 
   /** How a watch remembers that id. It is never 0. */
@@ -58,7 +38,7 @@ record LowBalance(Account home, Limit limit, Allotment pool) {
   }
 
   /** A new watch has yet to learn of what an earlier period or a replaced limit has told. */
-  boolean isTold(long mark) {
+  static boolean isTold(Account home, long mark) {
     for (AlertWatch watch : home.alerts().watches()) {
       if (watch.history().toldBalance() == mark) {
         return true;

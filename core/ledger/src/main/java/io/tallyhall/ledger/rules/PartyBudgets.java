@@ -2,7 +2,6 @@ package io.tallyhall.ledger.rules;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.api.Alert;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.Position;
@@ -20,6 +19,7 @@ import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.ledger.state.PartyAlerts;
 import io.tallyhall.ledger.state.PartyClaims;
 import io.tallyhall.ledger.state.WaitingCommits;
+import io.tallyhall.ledger.subjects.CrossedThresholds;
 import io.tallyhall.ledger.subjects.Destination;
 import io.tallyhall.ledger.subjects.PartyThresholds;
 import io.tallyhall.ledger.subjects.SubjectRow;
@@ -171,30 +171,11 @@ public final class PartyBudgets {
    */
   void count(Needs needs, @Nullable Cost fitted) {
     LimitSet limitSet = account.limitSet();
-    // A verdict is answered before it is copied, which an outage may put off.
-    long decidedAtMs = needs.use() == Use.END_HOLD ? needs.endsByMs() : needs.timeMs();
     for (int line = 0; !party.isNone() && line < needs.lineCount(); line++) {
       Limit limit = limitSet.limit(needs.limit(line));
       if (PartyClaims.applies(limit.spec(), party)) {
-        long asked = needs.asked(account, line);
-        Destination counted = Destination.of(limitSet, limit, periodOf(needs, line));
-        boolean soft = LimitKind.ofOneCounter(limit.spec()).isSoft();
-        long fits = fitted == null ? asked : fitted.on(limit.meter());
-        row(limit.spec().per())
-            .count(
-                counted.limit(),
-                counted.period(),
-                needs.use(),
-                needs.held(account, line),
-                asked,
-                soft ? 0 : fits,
-                Math.min(ledger.timeMs(), decidedAtMs));
-        if (soft && Rulebook.of(ledger).isWork(needs.use())) {
-          row(limit.spec().per()).repayAsOf(counted.limit(), counted.period(), asked, decidedAtMs);
-        }
-        if (counted.limit().spec().alertsParties() && !needs.use().holds()) {
-          tellThresholds(counted, periodOf(needs, line), asked);
-        }
+        long fits = fitted == null ? needs.asked(account, line) : fitted.on(limit.meter());
+        countAndTell(needs, line, limit, fits);
       }
     }
     if (ofSubject != null) {
@@ -205,19 +186,49 @@ public final class PartyBudgets {
     }
   }
 
-  private void tellThresholds(Destination counted, Period met, long work) {
-    Limit limit = counted.limit();
-    long lastMs = counted.period().endMs() - 1;
-    // A successor's counter knows only the end of its period.
-    Period period =
-        account.hasPeriod(limit.id(), lastMs)
-            ? account.peek(limit.id(), lastMs).period()
-            : new Period(met.startMs(), counted.period().endMs());
-    List<Alert> alerts =
-        new PartyThresholds(account.name(), party, account.limitSet(), limit, period)
-            .crossedBy(work, row(limit.spec().per()), ledger.timeMs());
-    alerts.forEach(ledger.partyAlerts()::add);
-    new AlertWork(ledger, account).charge(alerts.size() * alertBytes(limit));
+  private void countAndTell(Needs needs, int line, Limit met, long fits) {
+    Destination counted = Destination.of(account.limitSet(), met, periodOf(needs, line));
+    if (!PartyThresholds.concern(counted.limit())) {
+      count(needs, line, met, counted, fits);
+      return;
+    }
+    var looks = new PartyLooks(ledger, account);
+    Destination in = looks.destinationOf(met, periodOf(needs, line));
+    SubjectRow row = row(met.spec().per());
+    looks.around(party, row, in, () -> count(needs, line, met, counted, fits));
+    if (!looks.goByMarksOn(in.limit()) && !needs.use().holds()) {
+      looks.raise(
+          new CrossedThresholds(account.name(), party, account.limitSet(), in.limit(), in.period())
+              .crossedBy(needs.asked(account, line), row, ledger.timeMs()));
+    }
+  }
+
+  private void count(Needs needs, int line, Limit met, Destination counted, long fits) {
+    // A verdict is answered before it is copied, which an outage may put off.
+    long decidedAtMs = needs.use() == Use.END_HOLD ? needs.endsByMs() : needs.timeMs();
+    long asked = needs.asked(account, line);
+    boolean soft = LimitKind.ofOneCounter(met.spec()).isSoft();
+    SubjectRow row = row(met.spec().per());
+    row.count(
+        counted.limit(),
+        counted.period(),
+        needs.use(),
+        needs.held(account, line),
+        asked,
+        soft ? 0 : fits,
+        Math.min(ledger.timeMs(), decidedAtMs));
+    if (soft && Rulebook.of(ledger).isWork(needs.use())) {
+      row.repayAsOf(counted.limit(), counted.period(), asked, decidedAtMs);
+    }
+  }
+
+  /**
+   * For a request that is denied. The sweep after a change passes over members that it cannot name.
+   */
+  void noteDenial() {
+    if (ofMember != null && new PartyLooks(ledger, account).catchUp(party, ofMember)) {
+      ledger.subjects().store(ofMember, account.limitSet(), ledger);
+    }
   }
 
   /**
@@ -250,7 +261,7 @@ public final class PartyBudgets {
   }
 
   private long alertBytes(Limit limit) {
-    return PartyAlerts.heapBytesFor(account.name(), party, limit);
+    return PartyAlerts.heapBytesFor(account.name(), party, limit.name(), limit.spec().meter());
   }
 
   private Period periodOf(Needs needs, int line) {

@@ -86,6 +86,19 @@ public final class PartyRefunds {
     }
   }
 
+  /** The period of that limit whose counter gets room back; null if none does. */
+  static @Nullable Period periodWithRoomBack(
+      Account account, Limit met, Claim.Refund work, long refundMs) {
+    for (Claim.Bill bill : work.on(met)) {
+      Period billedIn = stored(account, met, bill.timeMs());
+      if (billedIn != null
+          && refundMs < Destination.of(account.limitSet(), met, billedIn).period().endMs()) {
+        return billedIn;
+      }
+    }
+    return null;
+  }
+
   private static @Nullable Period stored(Account account, Limit limit, long timeMs) {
     return account.hasPeriod(limit.id(), timeMs) ? account.peek(limit.id(), timeMs).period() : null;
   }

@@ -16,6 +16,7 @@ import io.tallyhall.ledger.command.ReturnedRoom;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.ledger.state.PartyClaims;
 import io.tallyhall.ledger.subjects.SubjectRow;
@@ -167,7 +168,14 @@ public final class Refunds {
         SubjectRow row =
             rows.computeIfAbsent(
                 limit.spec().per(), per -> ledger.subjects().of(account, party, per));
-        Rulebook.of(ledger).countRefund(row, account, line, work, pending.claim().timeMs());
+        long refundMs = pending.claim().timeMs();
+        var looks = new PartyLooks(ledger, account);
+        Period billedIn = PartyRefunds.periodWithRoomBack(account, limit, work, refundMs);
+        looks.around(
+            party,
+            row,
+            billedIn == null ? null : looks.destinationOf(limit, billedIn),
+            () -> Rulebook.of(ledger).countRefund(row, account, line, work, refundMs));
         if (!ledger.usesFormat9()) {
           ledger.subjects().store(row, account.limitSet(), ledger);
           rows.clear();

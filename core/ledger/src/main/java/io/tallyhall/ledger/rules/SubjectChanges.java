@@ -21,6 +21,8 @@ import io.tallyhall.ledger.subjects.SubjectRow;
 
 /** Applies a {@link SubjectCommand}. */
 record SubjectChanges(LedgerState ledger) {
+  private static final long PUT_OFF_MS = 60_000;
+
   Outcome apply(SubjectCommand command) {
     Position position = command.position();
     if (ledger.restoreState().isLoading() || !ledger.bounds().contains(position)) {
@@ -56,7 +58,14 @@ record SubjectChanges(LedgerState ledger) {
     LimitSet limitSet = Subjects.limitsOf(row, ledger);
     if (limitSet == null) {
       ledger.subjects().drop(row);
+      return;
+    }
+    Account account = ledger.accounts().get(row.position(), row.rank());
+    if (ledger.usesFormat9() && account.changeDueAtMs() <= ledger.timeMs()) {
+      // That change applies as of its instant, and may take an old counter over a threshold.
+      ledger.subjects().putOff(row, ledger.timeMs() + PUT_OFF_MS, limitSet);
     } else {
+      new PartyLooks(ledger, account).beforeTidying(row);
       Rulebook.of(ledger).tidy(row, limitSet, ledger.timeMs());
       ledger.subjects().store(row, limitSet, ledger);
     }
@@ -98,9 +107,15 @@ record SubjectChanges(LedgerState ledger) {
       return new Answer.Refused(
           Status.NOT_FOUND, "this %s has no override of %s".formatted(level, limit.name()));
     }
+    var looks = new PartyLooks(ledger, account);
+    looks.catchUp(request.party(), row);
     row.repay(account.limitSet(), ledger.claims().ofParties());
     row.dropEndedOverrides(account.limitSet(), ledger.timeMs(), Rulebook.of(ledger).changeRule());
-    row.override(limit, requireNonNullElse(request.size(), Sizes.UNSET), periodStartMs);
+    looks.around(
+        request.party(),
+        row,
+        row.counterSince(limit, periodStartMs),
+        () -> row.override(limit, requireNonNullElse(request.size(), Sizes.UNSET), periodStartMs));
     ledger.subjects().store(row, account.limitSet(), ledger);
     return new Answer.Limit(
         limit.name(), limit.spec(), row.size(limit, Answer.NEVER), limit.version());

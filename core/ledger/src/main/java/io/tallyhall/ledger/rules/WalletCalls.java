@@ -72,6 +72,11 @@ record WalletCalls(LedgerState ledger, Account account) {
     WalletKeeper keeper = keeperOf(limit);
     WalletRoute route = call.route(account, line, ledger.timeMs());
     if (keeper != null && route == WalletRoute.BY_WALLET) {
+      if (call.use() == Use.END_HOLD
+          && (account.isShared() || call.endsByMs() <= ledger.timeMs())) {
+        // It may hand credit back to the current period.
+        new PastLooks(ledger).at(account, limit, Math.min(call.endsByMs() - 1, ledger.timeMs()));
+      }
       long hold = ledger.usesFormat9() ? call.hold() : Wallet.NO_HOLD;
       keeper.count(limit, call.timeMs(), hold, call.need(account, line) - overage, inBudget);
     } else {
@@ -99,6 +104,9 @@ record WalletCalls(LedgerState ledger, Account account) {
     WalletKeeper keeper = keeperOf(limit);
     if (keeper == null || !account.wallets().keepsOpen(limit, account.peek(limit, billedAtMs))) {
       return false;
+    }
+    if (account.isShared()) {
+      new PastLooks(ledger).at(account, limit, ledger.timeMs());
     }
     keeper.refund(limit, billedAtMs, amount);
     finish();

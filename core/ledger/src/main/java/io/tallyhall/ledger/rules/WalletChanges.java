@@ -71,12 +71,19 @@ public record WalletChanges(LedgerState ledger, Account home) {
     } else if (!Rulebook.of(ledger).hasWallets()) {
       return Readiness.READY;
     }
-    return opener()
-        .prepare(
-            name,
-            needing,
-            home.isShared() ? 0 : throughMs(ledger.timeMs()),
-            ledger.changeAllowance());
+    Readiness readiness =
+        opener()
+            .prepare(
+                name,
+                needing,
+                home.isShared() ? 0 : throughMs(ledger.timeMs()),
+                ledger.changeAllowance(),
+                new PastLooks(ledger)::at);
+    if (readiness.isReady()) {
+      // No review has seen the events that have just applied, nor the count.
+      new PastLooks(ledger).at(home, name, ledger.timeMs());
+    }
+    return readiness;
   }
 
   private boolean overtakesAHold() {
@@ -97,7 +104,7 @@ public record WalletChanges(LedgerState ledger, Account home) {
     long throughMs = throughMs(command.throughMs());
     long countedThroughMs = Math.min(ledger.timeMs(), home.changeDueAtMs());
     for (WalletKeeper keeper : keepers()) {
-      WalletEvents events = new WalletEvents(keeper, command.idleRuns());
+      WalletEvents events = new WalletEvents(keeper, command.idleRuns(), new PastLooks(ledger)::at);
       moved |= events.advance(throughMs, ledger.changeAllowance());
       events.askForCounts(countedThroughMs);
     }

@@ -2,12 +2,14 @@ package io.tallyhall.ledger.rules;
 
 import static java.util.stream.Collectors.toCollection;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.state.LedgerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,7 +26,7 @@ public final class WatchChain {
   private final List<AlertWatch> watches;
   private final Set<Budget> waiting = new HashSet<>();
 
-  WatchChain(Account home, List<AlertWatch> known, long nowMs) {
+  WatchChain(LedgerState ledger, Account home, List<AlertWatch> known, long nowMs) {
     watches = new ArrayList<>(known);
     var ended =
         new PriorityQueue<AlertWatch>(Comparator.comparingLong(it -> it.budget().periodStartMs()));
@@ -37,13 +39,13 @@ public final class WatchChain {
     while (!ended.isEmpty()) {
       AlertWatch watch = ended.remove();
       Limit limit = home.limitSet().limit(watch.budget().limit());
-      if (limitsWithAGap.contains(limit.id()) || lacksItsNextPeriod(home, watch, nowMs)) {
+      if (limitsWithAGap.contains(limit.id()) || lacksItsNextPeriod(ledger, home, watch, nowMs)) {
         // A later period that was told already would be watched again when the chain reached it.
         limitsWithAGap.add(limit.id());
         waiting.add(watch.budget());
         continue;
       }
-      Period next = goesOn(watch, limit) ? nextPeriod(home, watch, nowMs) : null;
+      Period next = goesOn(ledger, home, watch) ? nextPeriod(home, watch, nowMs) : null;
       if (next != null && next.endMs() <= nowMs) {
         Budget budget = new Budget(limit.id(), next.startMs());
         if (watched.add(budget)) {
@@ -67,10 +69,11 @@ public final class WatchChain {
     return waiting.contains(watch.budget());
   }
 
-  public static boolean lacksItsNextPeriod(Account home, AlertWatch watch, long nowMs) {
+  public static boolean lacksItsNextPeriod(
+      LedgerState ledger, Account home, AlertWatch watch, long nowMs) {
     return watch.lookAtMs() <= nowMs
         && endOf(home, watch) <= nowMs
-        && goesOn(watch, home.limitSet().limit(watch.budget().limit()))
+        && goesOn(ledger, home, watch)
         && nextPeriod(home, watch, nowMs) == null;
   }
 
@@ -79,8 +82,16 @@ public final class WatchChain {
     return home.limitSet().limit(watch.budget().limit()).mayBeLiveFrom(endOf(home, watch));
   }
 
-  private static boolean goesOn(AlertWatch watch, Limit limit) {
-    return limit.live() && !watch.percentagesOf(limit).isEmpty();
+  private static boolean goesOn(LedgerState ledger, Account home, AlertWatch watch) {
+    Limit limit = home.limitSet().limit(watch.budget().limit());
+    // A waiting change may have deleted it later in the same outage.
+    boolean outlivedIt =
+        ledger.usesFormat9()
+            && limit.liveUntilMs() != Answer.NEVER
+            && endOf(home, watch) < limit.liveUntilMs();
+    return (limit.live() || outlivedIt)
+        && !watch.history().wasHidden()
+        && !watch.percentagesOf(limit).isEmpty();
   }
 
   /** Null until that is stored. It passes over periods that can no longer be read. */

@@ -12,6 +12,9 @@ public final class AlertTimes {
 
   /** When home's leader has something to do. In a split workspace it must keep counting. */
   static long dueAtMs(Account account) {
+    if (account.untoldFrom() != null && !account.isFenced()) {
+      return 0;
+    }
     if (!account.isHome() || !account.hasAlerts() || account.isFenced()) {
       return Answer.NEVER;
     }

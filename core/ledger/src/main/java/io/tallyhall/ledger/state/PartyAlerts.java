@@ -6,7 +6,6 @@ import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.command.RestoreItem;
-import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.table.SegmentedTable;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -44,13 +43,9 @@ public final class PartyAlerts extends TablePart<PartyAlerts> {
   }
 
   /** About what one alert will add to {@link #heapBytes}. */
-  public static int heapBytesFor(String workspace, Party party, Limit limit) {
+  public static int heapBytesFor(String workspace, Party party, String limit, String meter) {
     return SegmentedTable.heapBytesFor(
-        ALERT_BYTES
-            + workspace.length()
-            + party.hashedLength()
-            + limit.name().length()
-            + limit.spec().meter().length());
+        ALERT_BYTES + workspace.length() + party.hashedLength() + limit.length() + meter.length());
   }
 
   /** Drops it if its workspace has no room. */

@@ -47,7 +47,7 @@ public final class Subjects extends TablePart<Subjects> {
     RowSizes sizes = reserves.sizesOf(account.slot(), account.limitSet());
     return (int)
         SegmentedTable.heapBytesOfRows(
-            RowReserves.HEAD_BYTES + party.nameBytes(level).length + sizes.of(level));
+            RowReserves.HEAD_BYTES + SubjectRow.nameOf(party, level).length + sizes.of(level));
   }
 
   /** What that party's row takes now; 0 if it has none. */
@@ -103,7 +103,8 @@ public final class Subjects extends TablePart<Subjects> {
   /** A copy of the row, or an empty one. */
   public SubjectRow of(Account account, Party party, Per level) {
     ByteReader value = table.get(SubjectRow.positionOf(account, party, level));
-    SubjectRow stored = value == null ? null : SubjectRow.read(value, party.nameBytes(level));
+    SubjectRow stored =
+        value == null ? null : SubjectRow.read(value, SubjectRow.nameOf(party, level));
     if (stored == null || !stored.isReadableBy(account.limitSet())) {
       return SubjectRow.empty(account.slot().workspace(), account.rank(), party, level);
     }
@@ -138,6 +139,11 @@ public final class Subjects extends TablePart<Subjects> {
         put(row, row.dueMs(limitSet, ledger.timeMs()), limitSet);
       }
     }
+  }
+
+  /** Keeps the row as it is, and has it tidied only then. */
+  public void putOff(SubjectRow row, long untilMs, LimitSet limitSet) {
+    put(row, untilMs, limitSet);
   }
 
   /** False if the row is too long. */

@@ -9,6 +9,7 @@ import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Join;
 import io.tallyhall.ledger.limits.LimitSet;
+import org.jspecify.annotations.Nullable;
 
 /** What one subject or member has taken of one limit in the period that ends at {@code endMs}. */
 final class Counter {
@@ -21,6 +22,9 @@ final class Counter {
   private static final int HAS_REFUNDS = 8;
   private static final int HAS_WINDOW = 16;
   private static final int FLAG_BITS = 5;
+
+  /** Above the limit's id. */
+  private static final int HAS_TOLD = 1 << 19;
 
   final int limit;
   final long endMs;
@@ -35,6 +39,9 @@ final class Counter {
   boolean wasOverridden;
   Window window = Window.EMPTY;
   Refunded refunded = Refunded.NONE;
+
+  /** Null until it is met under a limit with alerts, in cluster format 9. */
+  @Nullable Told told;
 
   Counter(int limit, long endMs) {
     this.limit = limit;
@@ -56,6 +63,7 @@ final class Counter {
     holds += old.holds;
     overage = Math.min(overage + old.overage, Rules.MAX_AMOUNT);
     refunded = refunded.plus(old.refunded);
+    told = Told.ofBoth(told, old.told);
     // Its overage has missed the sizes that the new limit has had since.
     visitedIn = old.overage > 0 ? Math.min(visitedIn, old.visitedIn) : visitedIn;
   }
@@ -75,6 +83,7 @@ final class Counter {
             | (overage == 0 ? 0 : HAS_OVERAGE)
             | (refunded.amount() == 0 ? 0 : HAS_REFUNDS)
             | (window.older() == null ? 0 : HAS_WINDOW)
+            | (told == null ? 0 : HAS_TOLD)
             | (onTheMinute ? 0 : ENDS_OFF_THE_MINUTE);
     out.varint(limit << FLAG_BITS | flags).varint(onTheMinute ? end / MINUTE_MS : end).varint(used);
     if (holds != 0) {
@@ -89,12 +98,15 @@ final class Counter {
     if (refunded.amount() != 0) {
       refunded.write(out);
     }
+    if (told != null) {
+      told.write(out);
+    }
   }
 
   static Counter read(ByteReader in) {
-    int head = in.upTo(LimitSet.MAX_LIMITS_EVER << FLAG_BITS);
+    int head = in.upTo(HAS_TOLD | LimitSet.MAX_LIMITS_EVER << FLAG_BITS);
     long end = in.varint() * ((head & ENDS_OFF_THE_MINUTE) == 0 ? MINUTE_MS : 1);
-    Counter counter = new Counter(head >> FLAG_BITS, end == 0 ? Answer.NEVER : end);
+    Counter counter = new Counter((head & ~HAS_TOLD) >> FLAG_BITS, end == 0 ? Answer.NEVER : end);
     counter.used = in.varint();
     if ((head & HAS_HOLDS) != 0) {
       counter.holds = in.varint();
@@ -108,6 +120,7 @@ final class Counter {
     }
     counter.window = (head & HAS_WINDOW) == 0 ? Window.EMPTY : Window.read(in);
     counter.refunded = (head & HAS_REFUNDS) == 0 ? Refunded.NONE : Refunded.read(in);
+    counter.told = (head & HAS_TOLD) == 0 ? null : Told.read(in);
     return counter;
   }
 }

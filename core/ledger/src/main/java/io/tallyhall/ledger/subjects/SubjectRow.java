@@ -28,6 +28,7 @@ import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Sizes;
 import io.tallyhall.ledger.table.SegmentedTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -62,10 +63,15 @@ public final class SubjectRow {
 
   private static final byte[] UNNAMED = {};
 
+  /** No text has this byte. */
+  private static final byte BEFORE_THE_SUBJECT = -1;
+
+  private static final int MOST_NAME_BYTES = 2 * Rules.MAX_TEXT_BYTES + 1;
+
   private final Position position;
   private final int rank;
 
-  /** Empty for a member that has had no work or override since cluster format 8 began. */
+  /** A member's has its subject's from cluster format 9, and is empty before format 8. */
   private byte[] name;
 
   private final List<Counter> counters;
@@ -83,7 +89,7 @@ public final class SubjectRow {
   }
 
   public static SubjectRow empty(long workspaceHash, int rank, Party party, Per level) {
-    return new SubjectRow(party.rowAt(workspaceHash, rank, level), rank, party.nameBytes(level), 0);
+    return new SubjectRow(party.rowAt(workspaceHash, rank, level), rank, nameOf(party, level), 0);
   }
 
   public Position position() {
@@ -133,7 +139,48 @@ public final class SubjectRow {
 
   /** Its subject's, or its member's if that is known. */
   public @Nullable String name() {
-    return name.length == 0 ? null : new String(name, UTF_8);
+    return name.length == 0 ? null : new String(name, 0, ownNameLength(), UTF_8);
+  }
+
+  /** {@link Party#NONE} if the row does not say. */
+  public Party party() {
+    if (level() == Per.SUBJECT) {
+      return Party.of(name(), null);
+    }
+    int from = ownNameLength() + 1;
+    return from > name.length
+        ? Party.NONE
+        : Party.of(new String(name, from, name.length - from, UTF_8), name());
+  }
+
+  /** As a row stores it. A member's alerts name its subject too, even if no call causes them. */
+  public static byte[] nameOf(Party party, Per level) {
+    byte[] own = party.nameBytes(level);
+    if (level != Per.MEMBER) {
+      return own;
+    }
+    byte[] subject = party.subjectBytes();
+    byte[] both = Arrays.copyOf(own, own.length + 1 + subject.length);
+    both[own.length] = BEFORE_THE_SUBJECT;
+    System.arraycopy(subject, 0, both, own.length + 1, subject.length);
+    return both;
+  }
+
+  private int ownNameLength() {
+    int length = 0;
+    while (length < name.length && name[length] != BEFORE_THE_SUBJECT) {
+      length++;
+    }
+    return length;
+  }
+
+  /** Releases before 0.9.0 take all of the name for the member's. */
+  public void forgetMembersSubject() {
+    name = level() == Per.MEMBER ? Arrays.copyOf(name, ownNameLength()) : name;
+  }
+
+  List<Counter> counters() {
+    return counters;
   }
 
   public int nameLength() {
@@ -145,12 +192,12 @@ public final class SubjectRow {
     if ((in.varint() & HAS_RANK) != 0) {
       in.varint();
     }
-    return in.upTo(Rules.MAX_TEXT_BYTES);
+    return in.upTo(MOST_NAME_BYTES);
   }
 
   /** The row must be that party's. */
   public void nameAfter(Party party) {
-    name = party.nameBytes(level());
+    name = nameOf(party, level());
   }
 
   /** Releases before 0.8.0 take every row with a name for a subject's. */
@@ -168,13 +215,27 @@ public final class SubjectRow {
     return counter != null && counter.holds > 0;
   }
 
+  /** The limit's counter for the period that starts then; null if it has none. */
+  public @Nullable Destination counterSince(Limit limit, long startMs) {
+    return counters.stream()
+        .filter(counter -> counter.limit == limit.id() && counter.endMs > startMs)
+        .min(Comparator.comparingLong(counter -> counter.endMs))
+        .map(counter -> requireNonNullElse(limit.lifetime(), new Period(startMs, counter.endMs)))
+        .map(period -> new Destination(limit, period))
+        .orElse(null);
+  }
+
   public boolean has(Limit limit, long periodEndMs) {
     return find(limit.id(), periodEndMs) != null;
   }
 
   /** With the room that refunds have given back. */
   private long sizeWithRefunds(Limit limit, Counter counter) {
-    return Math.min(size(limit, counter.endMs) + counter.refunded.room(), Rules.MAX_AMOUNT);
+    return withRefunds(size(limit, counter.endMs), counter);
+  }
+
+  private static long withRefunds(long size, Counter counter) {
+    return Math.min(size + counter.refunded.room(), Rules.MAX_AMOUNT);
   }
 
   public long size(Limit limit, long periodEndMs) {
@@ -183,6 +244,17 @@ public final class SubjectRow {
     long size =
         own == null ? Sizes.UNSET : own.carriedInto(shared.lineageIn(periodEndMs)).in(periodEndMs);
     return size == Sizes.UNSET ? shared.in(periodEndMs) : size;
+  }
+
+  /** The counter as it reads once that size has repaid its overage. It is not changed. */
+  Counter repaid(Counter counter, Limit limit, long size) {
+    if (counter.overage == 0) {
+      return counter;
+    }
+    var repaid = new Counter(counter.limit, counter.endMs);
+    repaid.absorb(counter);
+    repaid.repay(withRefunds(size, repaid) - taken(limit, repaid));
+    return repaid;
   }
 
   /** Negative by what holds must give back before anything fits. */
@@ -326,7 +398,7 @@ public final class SubjectRow {
   }
 
   /** The size of the latest override in the lineage that began in that version. */
-  private long overrideSince(long version) {
+  long overrideSince(long version) {
     return overrides.stream()
         .filter(it -> it.lineage().firstVersion() == version)
         .max(Comparator.comparingLong(it -> it.lineage().stint()))
@@ -398,7 +470,19 @@ public final class SubjectRow {
       Limit limit, Period period, long nowMs, Undecided undecided, boolean deleted) {
     long endMs = period.endMs();
     Counter counter = requireNonNullElse(find(limit.id(), endMs), new Counter(limit.id(), endMs));
-    long size = sizeWithRefunds(limit, counter);
+    return usage(counter, size(limit, endMs), limit, period, nowMs, undecided, deleted);
+  }
+
+  LimitUsage usage(
+      Counter counter,
+      long ownSize,
+      Limit limit,
+      Period period,
+      long nowMs,
+      Undecided undecided,
+      boolean deleted) {
+    long endMs = period.endMs();
+    long size = withRefunds(ownSize, counter);
     long cap = Math.max(size, taken(limit, counter));
     boolean closed =
         endMs <= nowMs
@@ -422,7 +506,7 @@ public final class SubjectRow {
         LimitKind.ofOneCounter(limit.spec()).isSoft());
   }
 
-  private static long taken(Limit limit, Counter counter) {
+  static long taken(Limit limit, Counter counter) {
     return counter.used + (LimitKind.ofOneCounter(limit.spec()).isSoft() ? 0 : counter.held);
   }
 
@@ -600,7 +684,7 @@ public final class SubjectRow {
         .anyMatch(it -> !it.equals(own) && own.lineage().continues(it.lineage()));
   }
 
-  private @Nullable Counter find(int limit, long endMs) {
+  @Nullable Counter find(int limit, long endMs) {
     for (int i = 0; i < counters.size(); i++) {
       Counter counter = counters.get(i);
       if (counter.limit == limit && counter.endMs == endMs) {
@@ -611,7 +695,7 @@ public final class SubjectRow {
   }
 
   /** A new counter takes the place of any from before the last period. */
-  private Counter open(int limit, Period period) {
+  Counter open(int limit, Period period) {
     Counter counter = find(limit, period.endMs());
     if (counter == null) {
       counters.removeIf(
@@ -663,7 +747,7 @@ public final class SubjectRow {
     if ((head & HAS_OVERRIDES) != 0) {
       row.overrides = in.list(Sizes::read);
     }
-    if (row.name.length > Rules.MAX_TEXT_BYTES
+    if (row.name.length > MOST_NAME_BYTES
         || remaining - in.remaining() > SegmentedTable.MAX_VALUE_BYTES) {
       throw new MalformedException("a subject's row is too large");
     }

@@ -97,10 +97,12 @@ public final class AlertSweeper {
       toLookAt.add(account.slot());
     }
     send(account);
+    ofParties.sweepRowsOf(account);
   }
 
   private boolean needsALook(Account account) {
-    return AlertTimes.nextLookMs(account) <= term.time().nowMs()
+    return account.isHome()
+        && AlertTimes.nextLookMs(account) <= term.time().nowMs()
         && !looking.contains(account.slot());
   }
 
@@ -128,7 +130,7 @@ public final class AlertSweeper {
   private void look(Account account) {
     term.periods().openWatched(account);
     for (AlertWatch watch : account.alerts().watches()) {
-      if (WatchChain.lacksItsNextPeriod(account, watch, term.time().nowMs())) {
+      if (WatchChain.lacksItsNextPeriod(term.ledger(), account, watch, term.time().nowMs())) {
         term.periods()
             .openReadableSince(
                 account, watch.budget().limit(), WatchChain.resumesAtMs(account, watch));

@@ -36,6 +36,11 @@ record PartyAlertRoom(LeaderTerm term) {
         : Math.min(LEAST_BYTES, marginBytes);
   }
 
+  /** The sweep after a change waits for a prompt receiver, and leaves half the room to calls. */
+  boolean hasRoomForASweep(Account account) {
+    return term.ledger().partyAlerts().bytesOf(account.slot()) <= bytesBeforeCallsWait() / 2;
+  }
+
   /** Null if a new key of that party may go on, and otherwise the refusal. */
   @Nullable Answer admit(Account account, Party party, Cost cost) {
     long unsentBytes = term.ledger().partyAlerts().bytesOf(account.slot());

@@ -4,18 +4,27 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.command.AlertCommand;
 import io.tallyhall.ledger.state.PartyAlerts;
 import io.tallyhall.range.leader.LeaderTerm;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Goes round a range's unsent alerts of subjects and members, and keeps them within bounds. */
 final class PartyAlertSweeper {
   private static final int LOOKS_A_TICK = 512;
   private static final int DROPS_AT_ONCE = 8_192;
+  private static final int SWEEPS_AT_ONCE = 32;
 
   private final LeaderTerm term;
   private final AlertSender sender;
+
+  /** The slots of the accounts whose rows are being judged. */
+  private final Set<Position> sweeping = new HashSet<>();
+
   private Position next = Position.MIN;
   private boolean isDropping;
 
@@ -52,6 +61,22 @@ final class PartyAlertSweeper {
       isDropping = true;
       ids.forEach(id -> sender.drop(List.of(requireNonNull(unsent.get(id)))));
       term.pipeline().afterLog(() -> isDropping = false);
+    }
+  }
+
+  /** Has the rows judged that a change of their limit may have taken over thresholds. */
+  void sweepRowsOf(Account account) {
+    Position slot = account.slot();
+    if (account.untoldFrom() != null
+        && term.node().usesFormat9()
+        && term.pipeline().owns(account.first())
+        && new PartyAlertRoom(term).hasRoomForASweep(account)
+        && sweeping.size() < SWEEPS_AT_ONCE
+        && sweeping.add(slot)) {
+      term.pipeline()
+          .submit(
+              new AlertCommand.TellParties(slot.firstOfWorkspace(), account.name()),
+              _ -> sweeping.remove(slot));
     }
   }
 

@@ -49,8 +49,7 @@ final class Job {
     if (tallies.isEmpty()) {
       return "no_limit";
     } else if (!call.isDone() && lacking(tallies, call.amount()) > 0) {
-      state = State.DENIED;
-      return "denied";
+      return deny(tallies, call.amount());
     }
     state = State.SPENT;
     bill(tallies, call.amount());
@@ -63,8 +62,7 @@ final class Job {
     if (admittedBy.isEmpty()) {
       return "no_limit";
     } else if (lacking(admittedBy, call.amount()) > 0) {
-      state = State.DENIED;
-      return "denied";
+      return deny(admittedBy, call.amount());
     }
     state = State.OPEN;
     untilMs = call.untilMs();
@@ -145,6 +143,12 @@ final class Job {
       refunded += part;
     }
     return "refunded " + amount + " returned " + returned;
+  }
+
+  private String deny(List<Tally> tallies, long amount) {
+    state = State.DENIED;
+    limits.noteDenial(tallies.stream().filter(it -> lacking(List.of(it), amount) > 0).toList());
+    return "denied";
   }
 
   private boolean grow(long size) {

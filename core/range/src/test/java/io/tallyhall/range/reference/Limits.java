@@ -20,6 +20,8 @@ final class Limits {
   private List<Terms> plan = List.of();
   private @Nullable Long anchorMs;
   boolean isDeleted;
+  boolean isSplit;
+  final DueAlerts alerts = new DueAlerts();
 
   Limits() {
     Histories.SUBJECTS.forEach(name -> subjects.put(name, new Subject()));
@@ -106,6 +108,27 @@ final class Limits {
         .filter(name -> !wanted.containsKey(name))
         .forEach(this::delete);
     wanted.values().forEach(terms -> enter(terms, true, nowMs));
+  }
+
+  void lookForAlerts(boolean isDown) {
+    var outlook = new Watcher.Outlook(isSplit, isDown);
+    wallets.values().forEach(wallet -> wallet.lookForAlerts(outlook, alerts));
+    subjects.forEach((name, subject) -> subject.lookForAlerts(name, alerts));
+  }
+
+  /** Of several limits that lack room, a range may know of only one. */
+  void noteDenial(List<Tally> lacking) {
+    for (Tally tally : lacking) {
+      if (tally instanceof Span span && span.limit().terms.alerting().isOn()) {
+        var kind =
+            new DueAlerts.Kind("first_denial", span.limit().terms.name(), span.period.endMs, 0);
+        if (lacking.size() == 1 || !isSplit) {
+          alerts.addOnce(kind);
+        } else {
+          alerts.allow(kind);
+        }
+      }
+    }
   }
 
   Figures read(long nowMs) {

@@ -18,6 +18,7 @@ final class PlainWallet {
   /** In the order in which they were last current. */
   private final List<Period> periods = new ArrayList<>();
 
+  private final Watcher watcher = new Watcher();
   private Source rollover = newBalance();
   private @Nullable Period current;
   private int spansMade;
@@ -60,6 +61,7 @@ final class PlainWallet {
       closeSpan();
     }
     if (predecessor != null && !periodOf(predecessor, nowMs).spans.isEmpty()) {
+      watcher.noteSuccession(periodOf(predecessor, nowMs), period);
       share(periodOf(predecessor, nowMs), period);
     }
     boolean isCut = limit.terms.size() < period.size.amount;
@@ -83,6 +85,7 @@ final class PlainWallet {
     }
     grant.free = amount;
     grants.put(key, grant);
+    watcher.noteGrant(key);
     balance();
   }
 
@@ -184,6 +187,23 @@ final class PlainWallet {
       long unspent =
           period.expiries.stream().filter(it -> !it.isTakenBack).mapToLong(this::left).sum();
       period.creditExpired = Math.max(0, unspent - spentAgain);
+    }
+  }
+
+  void lookForAlerts(Watcher.Outlook outlook, DueAlerts due) {
+    watcher.look(periods, outlook, due);
+  }
+
+  void noteLimit() {
+    if (current != null && current.limit.isLive) {
+      watcher.noteLimit(current);
+    }
+  }
+
+  /** Before what is due at that instant. */
+  void noteLive(long untilMs) {
+    if (current != null && current.limit.isLive) {
+      watcher.noteLive(current, untilMs);
     }
   }
 

@@ -13,6 +13,17 @@ public final class Reference {
 
   /** Returns the answer's status and amounts. */
   public String take(Step step) {
+    limits.isSplit |= step == Step.Aside.SPLIT;
+    String answer = answer(step);
+    limits.lookForAlerts(false);
+    return answer;
+  }
+
+  public DueAlerts alerts() {
+    return limits.alerts;
+  }
+
+  private String answer(Step step) {
     return switch (step) {
       case Step.Spend it -> job(it.key()).spend(it, nowMs);
       case Step.Reserve it -> job(it.key()).reserve(it, nowMs);
@@ -27,7 +38,8 @@ public final class Reference {
       case Step.Resize it -> limits.override(it, nowMs);
       case Step.Change it -> change(it);
       case Step.Leave _ -> leave();
-      case Step.Wait it -> waitUntil(it.untilMs() + Step.LATENESS_MS);
+      case Step.Wait it ->
+          waitUntil(it.untilMs() + Step.LATENESS_MS, it.health() != Step.Health.UP);
       case Step.Aside _ -> "ok";
     };
   }
@@ -69,20 +81,24 @@ public final class Reference {
   }
 
   /** At one instant, holds end first, then credit, then periods, and then the waiting change. */
-  private String waitUntil(long untilMs) {
+  private String waitUntil(long untilMs, boolean isDown) {
     while (nowMs < untilMs) {
       long tickMs = Math.min(untilMs, (nowMs / Step.TICK_MS + 1) * Step.TICK_MS);
       nowMs = jobs.values().stream().mapToLong(Job::expiresAtMs).reduce(tickMs, Math::min);
+      limits.wallets.values().forEach(wallet -> wallet.noteLive(nowMs));
       jobs.values().stream().filter(job -> job.expiresAtMs() == nowMs).forEach(Job::expire);
+      limits.lookForAlerts(isDown);
       for (PlainWallet wallet : limits.wallets.values()) {
         wallet.expireCredit(nowMs);
         wallet.endPeriods(nowMs);
       }
       limits.live().forEach(limit -> limit.lastLiveAtMs = nowMs);
       if (pending != null && Long.valueOf(nowMs).equals(pending.fromMs())) {
+        limits.wallets.values().forEach(PlainWallet::noteLimit);
         limits.change(pending, nowMs);
         pending = null;
       }
+      limits.lookForAlerts(isDown);
     }
     return "ok";
   }

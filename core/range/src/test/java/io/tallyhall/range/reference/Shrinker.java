@@ -79,7 +79,10 @@ public final class Shrinker {
 
   private static Stream<Terms> plainerTerms(Terms it) {
     return Stream.of(
-        new Terms(it.name(), it.size(), it.hours(), false, it.rollover(), it.perSubject()),
-        new Terms(it.name(), it.size(), it.hours(), it.soft(), 0, it.perSubject()));
+        new Terms(
+            it.name(), it.size(), it.hours(), false, it.rollover(), it.perSubject(), it.alerting()),
+        it.with(new Alerting(it.alerting().at(), 0)),
+        it.with(new Alerting(List.of(), it.alerting().below())),
+        new Terms(it.name(), it.size(), it.hours(), it.soft(), 0, it.perSubject(), it.alerting()));
   }
 }

@@ -197,6 +197,15 @@ final class Span implements Tally {
     return period.isCurrent() && equals(period.spans.getLast());
   }
 
+  long work() {
+    return work;
+  }
+
+  /** For its work and holds. */
+  long paid() {
+    return sum(parts);
+  }
+
   long held() {
     return sum(holds);
   }

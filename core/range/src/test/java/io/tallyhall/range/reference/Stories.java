@@ -75,7 +75,14 @@ public final class Stories {
         (int) number("/(\\d+)h"),
         line.contains(" soft"),
         number("rollover (\\d+)"),
-        line.contains(" each"));
+        line.contains(" each"),
+        new Alerting(
+            Pattern.compile(" at (\\d+)")
+                .matcher(line)
+                .results()
+                .map(it -> Integer.valueOf(it.group(1)))
+                .toList(),
+            number("below (\\d+)")));
   }
 
   private @Nullable Long instant(String after) {

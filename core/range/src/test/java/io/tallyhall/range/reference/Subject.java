@@ -21,6 +21,8 @@ final class Subject {
     final long endMs;
     @Nullable Counter successor;
     final long size;
+    final List<Integer> alertAt;
+    final Thresholds thresholds = new Thresholds();
     long used;
     long overage;
     long refunded;
@@ -31,6 +33,7 @@ final class Subject {
       this.limit = limit;
       this.endMs = endMs;
       size = subject.sizeOf(limit);
+      alertAt = limit.terms.alerting().at();
     }
 
     @Override
@@ -79,6 +82,7 @@ final class Subject {
       other.overage += overage;
       other.refunded += refunded;
       other.roomBack += roomBack;
+      other.thresholds.goOnFrom(thresholds);
     }
 
     @Override
@@ -116,6 +120,17 @@ final class Subject {
     }
     counters.addFirst(counter);
     counter.repay();
+  }
+
+  void lookForAlerts(String owner, DueAlerts due) {
+    for (Counter it : counters) {
+      if (it.successor == null) {
+        long taken = it.used + (it.limit.terms.soft() ? 0 : it.held()) - it.roomBack;
+        it.thresholds
+            .look(it.used + it.overage - it.roomBack, Math.max(it.size, taken), it.alertAt)
+            .forEach(percent -> due.add(new DueAlerts.Kind("threshold", owner, it.endMs, percent)));
+      }
+    }
   }
 
   void override(String name, @Nullable Long size) {
