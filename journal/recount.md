@@ -30,9 +30,16 @@ The first version passed the comparison, and the fuzzer found three faults in it
 
 The test's own first version rewound home across a merge and a second split at the same point, beside the new slice. That slice had keys whose usage had gone with home. No recount can mend this, so [such a vouch is refused](vouch.md#a-loss-of-a-split-a-merge-or-a-change-of-members).
 
+Without the fence, 98 of that test's 150 seeds fail, and 18 of the fuzzer's 50. With it, 1,000 further seeds of the first and 360 of the second passed.
+The simulation's random faults include only harmless vouches, since its audits would have to excuse every lost key. `LossyVouchTest` has lossy ones on simulated nodes.
+
+## What is left
+
+A wallet forgets a period once it has closed, so the credit that lost work spent there stays spent. The period's `paid_by` says how much that was, but not of which grant.
+Giving it to a live one could turn expired credit into new. `RecountTest.lostWorkOfAClosedPeriodGivesItsCreditBack` is expected to fail.
+
 ## What stays impossible
 
 - Lost work that nobody resends is unbilled, so usage can fall once.
 - The feed gives a resent `record` a second row. A row's id comes from `decided_at`, which was lost with the first.
-- A wallet forgets a period once it has closed, so the credit that lost work spent there stays spent.
 - Rows and alerts that were sent cannot be recalled.

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stories of a split workspace, one of whose ranges goes on from an old disk. */
 class RecountTest {
@@ -191,6 +192,21 @@ class RecountTest {
 
     assertThat(restored.usage()).extracting("used", "held").containsExactly(200L, 300L);
     assertThat(restored.charge("the rest", 500).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the wallet has forgotten that period",
+      withExceptions = AssertionError.class)
+  void lostWorkOfAClosedPeriodGivesItsCreditBack() {
+    grant("paid", 1_000);
+    var disks = new OldDisks(rig);
+    decided(rig, Decide.record(SHOP, rig.keyIn(1), tokens(1_600)));
+    rig.skipTo(rig.usage().periodEndMs() + 1_000);
+
+    putBack(disks, 1);
+
+    assertThat(rig.usage().limit()).isEqualTo(2_000);
   }
 
   private void putBack(OldDisks disks, int range) {
