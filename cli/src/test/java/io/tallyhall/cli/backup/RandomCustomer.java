@@ -72,12 +72,13 @@ final class RandomCustomer extends RandomWorkspace {
     REFUNDS,
     LEAVING,
     USERS_HOLDS,
+    USERS_STREAMS,
     NEW_LIMITS
   }
 
   private static final List<List<Habit>> AWKWARD =
       List.of(
-          List.of(Habit.USERS_HOLDS, Habit.USERS_HOLDS, Habit.NEW_LIMITS),
+          List.of(Habit.USERS_STREAMS),
           List.of(Habit.USERS_HOLDS, Habit.USERS_HOLDS, Habit.REFUNDS),
           List.of(Habit.PLANS, Habit.LIMITS, Habit.LEAVING),
           List.of(Habit.NEW_LIMITS));
@@ -259,6 +260,7 @@ final class RandomCustomer extends RandomWorkspace {
       case REFUNDS -> refund();
       case LEAVING -> leaveOrReturn();
       case USERS_HOLDS -> holdForAUser();
+      case USERS_STREAMS -> holdAcrossOtherCalls();
       case NEW_LIMITS -> putAnotherLimit();
     }
   }
@@ -310,11 +312,25 @@ final class RandomCustomer extends RandomWorkspace {
   private void holdForAUser() {
     if (changes.isEmpty()) {
       LimitSpec hourly = LimitSpec.of(METER, PeriodKind.HOUR);
+      cluster.pause(200);
       LimitSpec own = hourly.withPer(parties().getFirst().level());
       putLimit(NAMES.getFirst(), hourly, 100_000);
       putLimit(NAMES.getLast(), random.nextBoolean() ? own : own.withAlertAt(30, 60), 800);
+      cluster.pause(200);
     }
     holdOrSettle();
+  }
+
+  /** The limit on another meter has nothing to do with the user's. */
+  private void holdAcrossOtherCalls() {
+    holdForAUser();
+    if (!holds.isEmpty()) {
+      cluster.pause(200);
+      putLimit("images", LimitSpec.of("images", PeriodKind.DAY), 1 + changes.size());
+      cluster.pause(200);
+      spend();
+      holdForAUser();
+    }
   }
 
   private void putAnotherLimit() {
