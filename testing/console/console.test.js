@@ -372,7 +372,7 @@ test("puts the hold that blocks the budget first among 1,200, and finds any othe
   }
   await open("workspace?workspace=stuck");
   await see("The first 100 of 1,201.");
-  const rows = page.locator("table").nth(1).locator("tbody tr");
+  const rows = page.locator("table", { hasText: "Of a limit" }).locator("tbody tr");
   assert.match(await rows.first().innerText(), /^blocker\s+98,000 tokens\s+98%/);
   await screenshot("holds");
   await page.getByLabel("Filter holds by key").fill("b599");

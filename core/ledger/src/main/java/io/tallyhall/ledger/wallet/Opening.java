@@ -186,7 +186,7 @@ public final class Opening {
     /** Its share lacks that usage of earlier limits already, as far as its size goes. */
     public void tookOver(long amount) {
       spending.size.takenOver = amount;
-      spending.size.addLeft(-(Math.max(0, amount - spending.size.amount)));
+      spending.size.addLeft(-Math.max(0, amount - spending.size.amount));
     }
 
     public void rolledOver(long amount) {
