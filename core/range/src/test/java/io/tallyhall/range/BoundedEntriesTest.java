@@ -197,6 +197,28 @@ class BoundedEntriesTest {
   }
 
   @Test
+  void expiriesBesideManyGrantsTakeAboutAsFewEntriesAsBesideOne() {
+    assertThat(turnsToEndExpiredHolds(4_000)).isLessThan(2 * turnsToEndExpiredHolds(1));
+  }
+
+  private static int turnsToEndExpiredHolds(int grants) {
+    Rig rig = new Rig(9, 1_024);
+    rig.ask(put(MONTHLY, 1_000_000));
+    IntStream.range(0, grants).forEach(i -> rig.ask(new Request.Grant(SHOP, "tokens", "g" + i, 1)));
+    rig.tick(1);
+    IntStream.range(0, 3_000).forEach(i -> rig.reserve("k" + i, 1, 60_000));
+    topUp(rig, "last", 1);
+    rig.skipTo(rig.millis() + 3_600_000);
+    var holds = ((RangeMachine) rig.ranges.getFirst().machine).ledger().state().holds();
+    int turns = 0;
+    for (; holds.size() > 0; turns++) {
+      rig.tick(1);
+      rig.step();
+    }
+    return turns;
+  }
+
+  @Test
   void grantsAreSpreadOverEntriesToo() {
     Steps.counting(
         () -> {

@@ -405,6 +405,21 @@ class WalletStoriesTest {
   }
 
   @Test
+  void creditThatIsTakenBackAfterItsExpiryStillCountsAsExpired() {
+    put(HOURLY, 0);
+    grant("promotion", 100, SOON_MS);
+    charge(30);
+    String key = reserve(20);
+    waitUntil(SOON_MS);
+    var takeBack = new Request.TakeBack(SHOP, LIMIT, "promotion");
+    decided(rig, takeBack);
+    decided(rig, Decide.release(SHOP, key));
+    assertThat(((Answer.TakenBack) decided(rig, takeBack)).amount()).isZero();
+    waitUntil(START_MS + HOUR_MS);
+    assertThat(firstRow().paidBy()).isEqualTo(new PaidBy(0, 0, 30, 70, 0));
+  }
+
+  @Test
   void aHoldGrowsAfterAnUpgradeBeyondWhatTheOldLimitHad() {
     put(HOURLY, 100);
     String key = reserve(100);

@@ -95,7 +95,9 @@ record Counting(WalletState state, long nextSpan) {
     Parts freed = span.surplus(amount, true);
     freed.forEach(span::giveBack);
     Map<Source, Long> leftBefore = new LinkedHashMap<>();
-    freed.only(Source::isTakenBack).forEach((it, part) -> leftBefore.put(it, it.left() - part));
+    freed
+        .only(it -> it.isTakenBack() && !it.expiredFirst)
+        .forEach((it, part) -> leftBefore.put(it, it.left() - part));
     freed
         .only(source -> !source.isSize())
         .forEach((grant, part) -> Relief.apply(grant, part, span.period, span.slot + 1));

@@ -48,6 +48,7 @@ record Endings(WalletState state, long nextSpan) {
     if (!grant.isTakenBack()) {
       boolean isLive = grant.isLive();
       end(isLive ? List.of(grant) : List.of());
+      grant.expiredFirst = state.usesFormat9 && grant.endedByExpiry() && !isLive;
       grant.takenBack = isLive ? grant.left() : 0;
     }
   }

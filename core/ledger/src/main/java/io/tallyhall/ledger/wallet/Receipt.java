@@ -27,8 +27,7 @@ final class Receipt {
 
   boolean tellsOf(Source credit, long throughMs) {
     return expiriesAfterMs != NO_EXPIRIES
-        && credit.kind == Source.Kind.EXPIRING_CREDIT
-        && credit.hasExpired()
+        && credit.endedByExpiry()
         && expiriesAfterMs < credit.expiresAtMs
         && credit.expiresAtMs <= throughMs;
   }

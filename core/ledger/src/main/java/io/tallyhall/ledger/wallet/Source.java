@@ -54,6 +54,9 @@ final class Source implements Comparable<Source> {
 
   long takenBack = NOT_TAKEN_BACK;
 
+  /** Whether it was taken back only after its expiry. From cluster format 9. */
+  boolean expiredFirst;
+
   /** Orders the sources by when they were found to pay nothing more; 0 until then. */
   long idleSerial;
 
@@ -161,6 +164,11 @@ final class Source implements Comparable<Source> {
 
   boolean hasExpired() {
     return !isLive() && !isTakenBack();
+  }
+
+  /** If so, what it has not paid counts as expired, and not as taken back. */
+  boolean endedByExpiry() {
+    return kind == Kind.EXPIRING_CREDIT && (hasExpired() || expiredFirst);
   }
 
   boolean isSize() {

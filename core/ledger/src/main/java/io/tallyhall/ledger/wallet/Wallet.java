@@ -356,7 +356,7 @@ public final class Wallet {
     return state
         .sources
         .ofKind(Source.Kind.EXPIRING_CREDIT)
-        .filter(it -> it.hasExpired() && it.left() > 0)
+        .filter(it -> it.endedByExpiry() && it.left() > 0)
         .map(source -> new Balance(Grant.of(source), source.left(), 0))
         .toList();
   }

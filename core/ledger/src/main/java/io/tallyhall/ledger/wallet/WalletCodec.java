@@ -88,7 +88,7 @@ final class WalletCodec {
         .varint(source.takenOver)
         .varint(source.idleSerial);
     if (hasFormat9) {
-      out.varint(source.ending);
+      out.varint(source.ending).bool(source.expiredFirst);
     }
   }
 
@@ -109,6 +109,7 @@ final class WalletCodec {
     source.takenOver = in.varint();
     source.idleSerial = in.varint();
     source.ending = hasFormat9 ? in.varint() : 0;
+    source.expiredFirst = hasFormat9 && in.bool();
     if (bySerial.put(source.serial, source) != null) {
       throw new MalformedException("a wallet has two sources numbered " + source.serial);
     }

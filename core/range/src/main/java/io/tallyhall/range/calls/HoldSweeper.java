@@ -47,8 +47,8 @@ public final class HoldSweeper {
   private static final long LONGEST_REST_MS = Holds.GRACE_MS * 2 / 5;
 
   /**
-   * An end that a wallet counts visits each of its grants, on every replica, while other workspaces
-   * wait. So one workspace's such ends in the log, times its grants, stay below this.
+   * An end that a wallet counts may visit many of its grants, on every replica, while other
+   * workspaces wait. So one workspace's such ends in the log, times their visits, stay below this.
    */
   private static final long MOST_GRANT_VISITS = 100_000;
 
@@ -283,17 +283,25 @@ public final class HoldSweeper {
       return false;
     }
     Account account = ledger.accounts().get(position, hold.rank());
-    long grants = account.footprint().grants();
-    if (grants * node.expiringAtOnce() > MOST_GRANT_VISITS
+    long visits = visitsOfAnEnd(account);
+    if (visits * node.expiringAtOnce() > MOST_GRANT_VISITS
         && new ExpiryOrder(ledger, account, time.nowMs()).mayCallAWallet(hold)) {
       Set<Position> underWay = costly.computeIfAbsent(position.workspace(), _ -> new HashSet<>());
-      if (underWay.size() * grants >= MOST_GRANT_VISITS) {
+      if (underWay.size() * visits >= MOST_GRANT_VISITS) {
         skippedAny = true;
         return false;
       }
       underWay.add(position);
     }
     return expiring.add(position);
+  }
+
+  /** Before cluster format 9, an entry has room for only as many as if each visited all grants. */
+  private long visitsOfAnEnd(Account account) {
+    long grants = account.footprint().grants();
+    return grants > 0 && node.usesFormat9()
+        ? Math.min(grants, account.wallets().callWeight())
+        : grants;
   }
 
   private void expired(Position position) {

@@ -186,7 +186,7 @@ final class Period {
         passOn(later, amount, span);
       }
     }
-    grant.removed += grant.isTakenBack ? left : 0;
+    grant.removed += grant.isTakenBack && !grant.isExpired ? left : 0;
   }
 
   void pledgeToSoftHolds() {

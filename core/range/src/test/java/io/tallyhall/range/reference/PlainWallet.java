@@ -184,8 +184,7 @@ final class PlainWallet {
                           room ->
                               room.kind == Source.Kind.REFUNDED && period.grants.contains(room)))
               .sum();
-      long unspent =
-          period.expiries.stream().filter(it -> !it.isTakenBack).mapToLong(this::left).sum();
+      long unspent = period.expiries.stream().mapToLong(this::left).sum();
       period.creditExpired = Math.max(0, unspent - spentAgain);
     }
   }
