@@ -28,4 +28,6 @@ The tests are `WalletStoriesTest.aHoldGrowsAfterANewAnchorIntoWhatTheNewLimitHas
 
 **A fourth, also mended in 0.9.0.** After an upgrade with a new anchor, a hold could grow only into what the old limit had left. From format 9 a growth first lets the replaced period reach all that its successor has left, so that its row's `limit` rises. A period with overage gets no such room, since its bill would then depend on a growth. Subjects' counters already went by the successor. The test is `WalletStoriesTest.aHoldGrowsAfterAnUpgradeBeyondWhatTheOldLimitHad`.
 
-**Still open.** A deleted limit, a limit that was put on the meter later, and a soft limit that has turned hard. All need a hold with a size for each limit, which its record, refunds and restores would have to follow. `ReportTest` has two tests that are expected to fail. A suspended workspace denies a reserve that fits, so it is right to refuse a growth too.
+The reference then found that the third fix had let a subject's hold grow without bound once its soft limit turned hard. Such a growth is now judged by the hard limit (`ReferenceStoriesTest.aSubjectsHoldGrowsOnlyIntoTheRoomOfALimitThatHasTurnedHard`).
+
+**Still open.** A deleted limit, a limit that was put on the meter later, and a whole workspace's soft limit that has turned hard. All need a hold with a size for each limit, which its record, refunds and restores would have to follow. `ReportTest` has two tests that are expected to fail. A suspended workspace denies a reserve that fits, so it is right to refuse a growth too.

@@ -382,13 +382,24 @@ public sealed interface Answer {
 
   /**
    * {@code limits}: those in whose current period it takes room; null unless they were asked for.
+   * Likewise {@code reported}, which its expiry would bill.
    */
   record OpenHold(
       String key,
       Amounts amounts,
       long decidedAtMs,
       long expiresAtMs,
-      @Nullable List<String> limits) {
+      @Nullable List<String> limits,
+      @Nullable Amounts reported) {
+    public OpenHold(
+        String key,
+        Amounts amounts,
+        long decidedAtMs,
+        long expiresAtMs,
+        @Nullable List<String> limits) {
+      this(key, amounts, decidedAtMs, expiresAtMs, limits, null);
+    }
+
     public OpenHold(String key, Amounts amounts, long decidedAtMs, long expiresAtMs) {
       this(key, amounts, decidedAtMs, expiresAtMs, null);
     }

@@ -699,7 +699,8 @@ public sealed interface Request {
   }
 
   /** One range's open holds from {@code position} on; answered by {@link Answer.Holds}. */
-  record ListHolds(String workspace, Position position, int max, boolean withLimits)
+  record ListHolds(
+      String workspace, Position position, int max, boolean withLimits, boolean withReports)
       implements OnWorkspace {
     /** A page ends once its holds name this many meters and limits, so that it fits a frame. */
     public static final int MOST_NAMES = 24_000;
@@ -708,7 +709,12 @@ public sealed interface Request {
       this(workspace, position, max, false);
     }
 
+    public ListHolds(String workspace, Position position, int max, boolean withLimits) {
+      this(workspace, position, max, withLimits, false);
+    }
+
     public ListHolds {
+      Rules.check(withLimits || !withReports, "holds' reports come only with their limits");
       Rules.checkWorkspace(workspace);
       Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE);
       Rules.checkCursor(workspace, position);

@@ -18,6 +18,7 @@ final class ListingCodec implements FeatureCodec {
   private static final int READ_ALLOTMENTS = 22;
   private static final int LIST_WORKSPACES = 23;
   private static final int LIST_HOLDS_WITH_LIMITS = 27;
+  private static final int LIST_HOLDS_WITH_REPORTS = 48;
   private static final int LIST_WORKSPACES_WITH_PURGED = 73;
 
   // The tags of answers.
@@ -25,15 +26,16 @@ final class ListingCodec implements FeatureCodec {
   private static final int WORKSPACES = 14;
   private static final int ALLOTMENTS = 15;
   private static final int HOLDS_WITH_LIMITS = 20;
+  private static final int HOLDS_WITH_REPORTS = 48;
   private static final int WORKSPACES_WITH_DELETED = 39;
   private static final int WORKSPACES_WITH_PURGED = 73;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
     if (request instanceof Request.ListHolds r) {
+      int plain = r.withLimits() ? LIST_HOLDS_WITH_LIMITS : LIST_HOLDS;
       r.position()
-          .write(
-              out.u8(r.withLimits() ? LIST_HOLDS_WITH_LIMITS : LIST_HOLDS).string(r.workspace()));
+          .write(out.u8(r.withReports() ? LIST_HOLDS_WITH_REPORTS : plain).string(r.workspace()));
       out.varint(r.max());
     } else if (request instanceof Request.ReadAllotments r) {
       r.position().write(out.u8(READ_ALLOTMENTS).string(r.workspace()));
@@ -49,12 +51,13 @@ final class ListingCodec implements FeatureCodec {
   @Override
   public @Nullable Request readRequest(int tag, ByteReader in) {
     return switch (tag) {
-      case LIST_HOLDS, LIST_HOLDS_WITH_LIMITS ->
+      case LIST_HOLDS, LIST_HOLDS_WITH_LIMITS, LIST_HOLDS_WITH_REPORTS ->
           new Request.ListHolds(
               Fields.readText(in),
               Position.read(in),
               in.upTo(Integer.MAX_VALUE),
-              tag != LIST_HOLDS);
+              tag != LIST_HOLDS,
+              tag == LIST_HOLDS_WITH_REPORTS);
       case READ_ALLOTMENTS -> new Request.ReadAllotments(Fields.readText(in), Position.read(in));
       case LIST_WORKSPACES, LIST_WORKSPACES_WITH_PURGED ->
           new Request.ListWorkspaces(
@@ -67,7 +70,9 @@ final class ListingCodec implements FeatureCodec {
   public boolean write(Answer answer, int version, ByteWriter out) {
     if (answer instanceof Answer.Holds a) {
       boolean withLimits = !a.holds().isEmpty() && a.holds().get(0).limits() != null;
-      out.u8(withLimits ? HOLDS_WITH_LIMITS : HOLDS).list(a.holds(), ListingCodec::writeOpenHold);
+      boolean withReports = withLimits && a.holds().get(0).reported() != null;
+      out.u8(withReports ? HOLDS_WITH_REPORTS : withLimits ? HOLDS_WITH_LIMITS : HOLDS)
+          .list(a.holds(), ListingCodec::writeOpenHold);
       out.optional(a.next(), Position::write);
     } else if (answer instanceof Answer.Workspaces a && !a.purged().isEmpty()) {
       writeWithDeleted(a, out.u8(WORKSPACES_WITH_PURGED));
@@ -90,8 +95,7 @@ final class ListingCodec implements FeatureCodec {
   @Override
   public @Nullable Answer readAnswer(int tag, ByteReader in) {
     return switch (tag) {
-      case HOLDS -> readHolds(in, false);
-      case HOLDS_WITH_LIMITS -> readHolds(in, true);
+      case HOLDS, HOLDS_WITH_LIMITS, HOLDS_WITH_REPORTS -> readHolds(in, tag);
       case WORKSPACES ->
           new Answer.Workspaces(in.list(ByteReader::string), in.optional(Position::read));
       case WORKSPACES_WITH_DELETED, WORKSPACES_WITH_PURGED ->
@@ -121,19 +125,22 @@ final class ListingCodec implements FeatureCodec {
     if (hold.limits() != null) {
       out.list(hold.limits(), Fields::writeString);
     }
+    if (hold.reported() != null) {
+      hold.reported().write(out);
+    }
   }
 
-  private static Answer readHolds(ByteReader in, boolean withLimits) {
-    return new Answer.Holds(
-        in.list(each -> readOpenHold(each, withLimits)), in.optional(Position::read));
+  private static Answer readHolds(ByteReader in, int tag) {
+    return new Answer.Holds(in.list(each -> readOpenHold(each, tag)), in.optional(Position::read));
   }
 
-  private static Answer.OpenHold readOpenHold(ByteReader in, boolean withLimits) {
+  private static Answer.OpenHold readOpenHold(ByteReader in, int tag) {
     return new Answer.OpenHold(
         in.string(),
         Amounts.read(in),
         in.varint(),
         in.varint(),
-        withLimits ? in.list(ByteReader::string) : null);
+        tag != HOLDS ? in.list(ByteReader::string) : null,
+        tag == HOLDS_WITH_REPORTS ? Amounts.read(in) : null);
   }
 }

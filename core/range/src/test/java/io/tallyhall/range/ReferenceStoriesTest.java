@@ -46,6 +46,31 @@ class ReferenceStoriesTest {
   }
 
   @Test
+  void aSubjectsHoldGrowsOnlyIntoTheRoomOfALimitThatHasTurnedHard() {
+    assertAgrees(
+        """
+        change to plan [users 500/1h each soft]
+        reserve k 400 by bob until 00:30
+        change to plan [users 700/1h each]
+        report k 200 hold 701
+        report k 200 hold 700
+        commit k 700
+        """);
+  }
+
+  @Test
+  void aReplacedLimitsHoldGrowsIntoItsSuccessorsGrant() {
+    assertAgrees(
+        """
+        change to plan [tokens 300/1h]
+        reserve k1 300 until 00:20
+        change to anchor 23:00
+        grant g1 300 expires 00:30
+        report k1 0 hold 500
+        """);
+  }
+
+  @Test
   void aSplitWorkspacesHoldsEndInOrderAfterAnOutage() {
     assertAgrees(
         """

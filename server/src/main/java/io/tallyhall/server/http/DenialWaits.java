@@ -64,6 +64,19 @@ public final class DenialWaits {
       return answer;
     }
 
+    /** A node of release 0.8.0 does not tell their reports. */
+    void listHolds(String workspace, Position from, int most, Consumer<Answer> done) {
+      ask.accept(
+          new Request.ListHolds(workspace, from, most, true, true),
+          answer -> {
+            if (answer.status() == Status.INVALID) {
+              ask.accept(new Request.ListHolds(workspace, from, most, true), done);
+            } else {
+              done.accept(answer);
+            }
+          });
+    }
+
     /** A node of release 0.6.0 knows only the present usage. */
     CompletableFuture<@Nullable Answer> readOutlook(String workspace) {
       return read(Request.ReadUsage.lookingAhead(workspace))
@@ -317,8 +330,10 @@ public final class DenialWaits {
       Position from,
       List<Answer.OpenHold> found,
       CompletableFuture<@Nullable List<Answer.OpenHold>> done) {
-    reader.ask.accept(
-        new Request.ListHolds(workspace, from, MOST_HOLDS - found.size(), true),
+    reader.listHolds(
+        workspace,
+        from,
+        MOST_HOLDS - found.size(),
         answer -> {
           if (!(answer instanceof Answer.Holds page) || done.isDone()) {
             done.complete(null);

@@ -100,15 +100,22 @@ record RoomForecast(
   private boolean freeEnough(LimitUsage limit, List<Answer.OpenHold> holds) {
     long missing = missing(limit);
     for (int i = 0; i < holds.size() && missing > 0; i++) {
-      missing -= roomTaken(holds.get(i), limit);
+      missing -= roomFreed(holds.get(i), limit);
     }
     return missing <= 0;
   }
 
-  private long roomTaken(Answer.OpenHold hold, LimitUsage limit) {
+  private long roomFreed(Answer.OpenHold hold, LimitUsage limit) {
     return narrowed.contains(limit.name()) || isInThePeriod(hold, limit)
-        ? hold.amounts().get(limit.meter())
+        ? hold.amounts().get(limit.meter()) - roomKept(hold, limit)
         : 0;
+  }
+
+  /** Its expiry bills what it has reported. */
+  private static long roomKept(Answer.OpenHold hold, LimitUsage limit) {
+    return hold.reported() == null
+        ? 0
+        : Math.min(hold.reported().get(limit.meter()), hold.amounts().get(limit.meter()));
   }
 
   private static boolean isInThePeriod(Answer.OpenHold hold, LimitUsage limit) {
@@ -116,18 +123,23 @@ record RoomForecast(
         && (hold.limits() == null || hold.limits().contains(limit.name()));
   }
 
-  /** If the holds that were read do not free enough, their last expiry stands for the rest. */
+  /**
+   * If the holds that were read do not free enough, their last expiry stands for the rest, unless
+   * their reports leave too little to free.
+   */
   private long freedAtMs(LimitUsage limit, long needed, List<Answer.OpenHold> holds, long nowMs) {
     long atMs = nowMs;
     long missing = needed;
+    long kept = 0;
     for (int i = 0; i < holds.size() && missing > 0; i++) {
-      long taken = roomTaken(holds.get(i), limit);
+      long taken = roomFreed(holds.get(i), limit);
+      kept += isInThePeriod(holds.get(i), limit) ? roomKept(holds.get(i), limit) : 0;
       if (taken > 0) {
         missing -= taken;
         atMs = holds.get(i).expiresAtMs() + EXPIRY_SLACK_MS;
       }
     }
-    return atMs;
+    return missing > 0 && kept > 0 && needed > limit.held() - kept ? limit.periodEndMs() : atMs;
   }
 
   private long missing(LimitUsage limit) {

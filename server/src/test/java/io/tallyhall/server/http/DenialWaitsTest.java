@@ -63,6 +63,18 @@ class DenialWaitsTest {
   }
 
   @Test
+  void aHoldsExpiryFreesNoRoomThatItHasReported() {
+    usage = List.of(limit(10, 0, 10, 10, MONTH));
+    holds.add(
+        new Answer.OpenHold(
+            "h", Amounts.of("t", 8), NOW, NOW + 4_000, List.of("l"), Amounts.of("t", 7)));
+    holds.add(hold(2, 9_000));
+    assertThat(waitFor(1)).hasValue(4_000 + SLACK);
+    assertThat(waitFor(3)).hasValue(9_000 + SLACK);
+    assertThat(waitFor(4)).hasValue(MONTH);
+  }
+
+  @Test
   void aHoldOfAnEarlierPeriodMayBeAllThatIsInTheWay() {
     usage = List.of(limit(0, 0, 0, 10, MONTH));
     holds.add(new Answer.OpenHold("h", Amounts.of("t", 8), 0, NOW + 4_000, List.of()));

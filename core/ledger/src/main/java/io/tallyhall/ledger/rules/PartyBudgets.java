@@ -121,6 +121,10 @@ public final class PartyBudgets {
       return use == Use.GROW ? LimitKind.DENIED : 0;
     }
     LimitKind kind = LimitKind.ofOneCounter(met.spec());
+    if (use == Use.GROW && kind.isSoft() && ledger.usesFormat9()) {
+      // The limit may have turned hard since it admitted the hold.
+      kind = LimitKind.ofOneCounter(limit.spec());
+    }
     long need = kind.need(use, held, asked);
     long room = row.room(limit, period.endMs(), ledger.timeMs());
     Undecided undecided = ledger.claims().ofParties().across(account.limitSet());

@@ -2,6 +2,7 @@ package io.tallyhall.range.calls;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -37,7 +38,7 @@ public final class RangeListings {
         next = hold.position();
         return false;
       }
-      names += hold.cost().size() + hold.limits().length;
+      names += (hold.progress() == null ? 1 : 2) * hold.cost().size() + hold.limits().length;
       return holds.add(hold);
     }
   }
@@ -103,9 +104,16 @@ public final class RangeListings {
                         account.limitSet().amountsOf(hold.cost()),
                         hold.decidedAtMs(),
                         hold.expiresAtMs(),
-                        request.withLimits() ? limitsNow(account, hold, ledger.timeMs()) : null))
+                        request.withLimits() ? limitsNow(account, hold, ledger.timeMs()) : null,
+                        request.withReports() ? reportedBy(account, hold) : null))
             .toList(),
         next);
+  }
+
+  private static Amounts reportedBy(Account account, Hold hold) {
+    return hold.progress() == null
+        ? Amounts.NONE
+        : account.limitSet().amountsOf(hold.progress().totals());
   }
 
   /** A limit that was put after the hold did not admit it, though it caps the same meter. */

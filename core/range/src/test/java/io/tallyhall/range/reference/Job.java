@@ -157,17 +157,22 @@ final class Job {
         && !limits.live().isEmpty()
         && limits.live().stream().allMatch(live -> countsOn(live.terms))
         && admittedBy.stream()
-            .allMatch(it -> it.limit().terms.soft() || size - held <= it.latest().roomToGrow())) {
+            .allMatch(
+                it ->
+                    (it.limit().terms.soft() && it.latest().limit().terms.soft())
+                        || size - held <= it.latest().roomToGrow())) {
       holdMore(size - held);
     }
     return size <= held;
   }
 
-  /** What a limit holds comes off the one that goes on from it, but a soft one bounds nothing. */
+  /**
+   * What a limit holds comes off the one that goes on from it, but a whole soft one bounds nothing.
+   */
   private boolean countsOn(Terms live) {
     return admittedBy.stream()
         .map(tally -> tally.limit().terms)
-        .anyMatch(own -> own.countsLike(live) && (live.soft() || !own.soft()));
+        .anyMatch(own -> own.countsLike(live) && (live.soft() || !own.soft() || own.perSubject()));
   }
 
   private void holdMore(long amount) {

@@ -55,10 +55,12 @@ final class Span implements Tally {
 
   @Override
   public void hold(Job job, long more) {
+    if (!isOpen()) {
+      period.borrowFrom(wallet.current());
+    }
     holds.merge(job, more, Long::sum);
     arrivals.add(new Arrival(wallet.endings, more, job));
     if (!isOpen()) {
-      period.borrowFrom(wallet.current());
       draw(more);
     }
     wallet.balance();

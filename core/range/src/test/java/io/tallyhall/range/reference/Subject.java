@@ -2,8 +2,10 @@ package io.tallyhall.range.reference;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One subject's counters. They take no grants, so each is a few numbers. */
@@ -13,6 +15,8 @@ final class Subject {
 
   /** The room that each hold was given. A soft limit gives none. */
   private final Map<Job, Long> covered = new HashMap<>();
+
+  private final Set<Job> admittedSoftly = new HashSet<>();
 
   private static final class Counter implements Tally {
     final Map<Job, Long> holds = new HashMap<>();
@@ -49,7 +53,11 @@ final class Subject {
     @Override
     public void hold(Job job, long more) {
       holds.merge(job, more, Long::sum);
-      subject.covered.merge(job, limit.terms.soft() ? 0 : more, Long::sum);
+      if (!subject.covered.containsKey(job) && limit.terms.soft()) {
+        subject.admittedSoftly.add(job);
+      }
+      boolean isCovered = !limit.terms.soft() && !subject.admittedSoftly.contains(job);
+      subject.covered.merge(job, isCovered ? more : 0, Long::sum);
     }
 
     @Override
