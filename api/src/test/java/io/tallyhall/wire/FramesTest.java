@@ -289,6 +289,16 @@ class FramesTest {
   }
 
   @Test
+  void soDoHoldsWithTheirReports() {
+    var hold = new Answer.OpenHold("k", AMOUNTS, 1, 2, List.of("l"), AMOUNTS);
+    List<Answer> written = List.of(new Answer.Holds(List.of(hold), null));
+    List<Answer> read = new ArrayList<>();
+    byte[] body = answerBody(written);
+    Frames.readAnswers(body, 0, body.length, (id, answer) -> read.add(answer));
+    assertThat(read).isEqualTo(written);
+  }
+
+  @Test
   void aStormOfRefusalsTakesAFewBytesEachAndFlowControlTravelsAmongThem() {
     FlowControl flow = new FlowControl(30, 4_000);
     FrameWriter writer = new FrameWriter();

@@ -71,6 +71,37 @@ class ReferenceStoriesTest {
   }
 
   @Test
+  void aClaimThatMeetsAChangeOfPlanAtHomeCountsOnTheNewLimits() {
+    assertAgrees(
+        """
+        change to plan [tokens 1400/1h]
+        SPLIT
+        charge k1 800 by ann
+        change to plan [tokens 1400/1h] anchor 00:00
+        change to plan [users 100/1h each] from 01:10
+        wait until 01:20, DOWN
+        EARLY
+        record k5 200 by bob
+        """);
+  }
+
+  @Test
+  void refundedRoomThatAHoldHasPledgedIsNotYetSpent() {
+    assertAgrees(
+        """
+        change to plan [tokens 0/1h]
+        grant g1 200 expires 00:20
+        charge k1 100
+        reserve k2 50 until 01:40
+        wait until 00:20
+        refund k1
+        change to plan [tokens 0/1h soft]
+        report k2 10 hold 120
+        wait until 01:30
+        """);
+  }
+
+  @Test
   void aSplitWorkspacesHoldsEndInOrderAfterAnOutage() {
     assertAgrees(
         """

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.earlier;
 
+import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -16,6 +17,14 @@ class Format8Rules extends EarlyEntryRules {
   @Override
   public void shorten(SubjectRow row, LimitSet limitSet) {
     row.forgetMembersSubject();
+  }
+
+  @Override
+  public boolean namesAReplacedLimit(LimitSet limitSet, Claim claim) {
+    return limitSet.settings().plan() != null
+        && claim.lines().stream()
+            .map(line -> limitSet.limit(line.limit()))
+            .anyMatch(limit -> !limit.live() && limitSet.live(limit.name()) != null);
   }
 
   @Override

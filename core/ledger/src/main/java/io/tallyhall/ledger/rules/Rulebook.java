@@ -146,13 +146,10 @@ public class Rulebook implements Edition {
     return claim.kind() == Claim.Kind.GROWTH && ofParty.kind() == Verdict.Kind.DENIED;
   }
 
-  /** Its successor may have taken over its usage, so new work must count there. */
+  /** A plan may have put other limits in its place, so new work must be claimed on those. */
   public boolean namesAReplacedLimit(LimitSet limitSet, Claim claim) {
-    for (Claim.Line line : claim.lines()) {
-      Limit limit = limitSet.limit(line.limit());
-      if (!limit.live()
-          && limitSet.settings().plan() != null
-          && limitSet.live(limit.name()) != null) {
+    for (int line = 0; limitSet.settings().plan() != null && line < claim.lineCount(); line++) {
+      if (!limitSet.limit(claim.limit(line)).live()) {
         return true;
       }
     }

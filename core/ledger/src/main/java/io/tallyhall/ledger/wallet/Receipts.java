@@ -91,7 +91,14 @@ record Receipts(WalletState state) {
     if (receipt.expiriesAfterMs != Receipt.NO_EXPIRIES) {
       // A refund gives expired credit back as room, and what is spent of that was not lost.
       long spentAgain =
-          state.findRefundedRoom(period).map(room -> room.amount - room.left()).orElse(0L);
+          state
+              .findRefundedRoom(period)
+              .map(
+                  room ->
+                      room.amount
+                          - room.left()
+                          - (state.usesFormat9 ? state.pledges().of(room) : 0))
+              .orElse(0L);
       expired = Math.max(0, expired(receipt, period.key.periodEndMs()) - spentAgain);
     }
     var paidBy =
