@@ -58,8 +58,10 @@ final class RoomOutlook {
           puts.stream().filter(it -> it.name().equals(row.name())).findAny().orElse(null);
       Wallet own = live == null ? null : account.wallets().openFor(live);
       if (own != null && Math.min(own.dueAtMs(), changeMs) == Answer.NEVER) {
+        // Nothing is to come, so its wallet need not be copied.
         continue;
-      } else if (live != null && own != null && isTooLarge(own)) {
+      }
+      if (live != null && own != null && isTooLarge(own)) {
         giveUp(live, Math.min(own.dueAtMs(), changeMs));
         puts.remove(put);
       } else if (live != null && live.spec().takesGrants() && (put != null || own != null)) {
