@@ -43,6 +43,7 @@ final class AdoptCommand implements Callable<Integer> {
     if (!Files.isDirectory(data)) {
       throw new IOException(data + " is not a folder");
     }
+    UserPrincipal nodesUser = FolderDisk.userOf(data);
     try (FolderDisk disk = new FolderDisk(data)) {
       Adoption done = Adoption.of(disk.lanes(), name);
       requireNonNull(spec)
@@ -56,14 +57,13 @@ final class AdoptCommand implements Callable<Integer> {
               name,
               done.cluster());
     } finally {
-      giveFilesToTheFoldersOwner();
+      giveFilesTo(nodesUser);
     }
     return 0;
   }
 
   /** A service's folder may be one that only root can reach. */
-  private void giveFilesToTheFoldersOwner() throws IOException {
-    UserPrincipal owner = Files.getOwner(data);
+  private void giveFilesTo(UserPrincipal owner) throws IOException {
     try (Stream<Path> files = Files.walk(data.toRealPath(), LANE_DEPTH)) {
       for (Path file : files.filter(it -> Files.isRegularFile(it, NOFOLLOW_LINKS)).toList()) {
         var view = Files.getFileAttributeView(file, FileOwnerAttributeView.class, NOFOLLOW_LINKS);

@@ -25,12 +25,14 @@ class AdoptTest {
 
       cluster.stop(0);
       boolean isRoot = System.getProperty("user.name").equals("root");
+      // As on a mounted volume, the folder is root's and the node's files are not.
+      Path lock = cluster.data(0).resolve(".lock");
       if (isRoot) {
-        Files.setAttribute(cluster.data(0), "unix:uid", 65_534);
+        Files.setAttribute(lock, "unix:uid", 65_534);
       }
+      var nodesUser = Files.getOwner(lock);
       assertThat(adopt(cluster.data(0)).ok()).contains("is adopted as move");
-      assertThat(Files.getOwner(cluster.data(0).resolve("node-1")))
-          .isEqualTo(Files.getOwner(cluster.data(0)));
+      assertThat(Files.getOwner(cluster.data(0).resolve("node-1"))).isEqualTo(nodesUser);
       assertThat(adopt(cluster.data(0)).ok()).contains("before");
       cluster.restart(0);
       cluster.awaitReady(0);

@@ -1,6 +1,7 @@
 package io.tallyhall.cli.accesslog;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhall.node.NodeSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -18,7 +19,7 @@ final class BatchAttempt {
   private static final Set<String> NOTHING_DONE_YET = Set.of("busy", "moving", "unauthorized");
   private static final Set<String> FORGOTTEN = Set.of("too_old", "not_found");
 
-  /** A node says so only of a key that it lacks, and that is too young to have been forgotten. */
+  /** A node says so only of a key that it lacks, and that it would not have forgotten itself. */
   private static final String LOST_BY_A_RESTORE = "first_sent_at is before a restore, so";
 
   /** Weeks of logs may be read again, which must not fill the disk with rejections. */
@@ -74,7 +75,7 @@ final class BatchAttempt {
     List<WaitingLine> lost = new ArrayList<>();
     for (int i = 0; i < lines.size(); i++) {
       JsonNode answer = reply.answers().get(i);
-      if (answer.path("message").asText().contains(LOST_BY_A_RESTORE)) {
+      if (wasLostByARestore(sent.get(i), answer)) {
         lost.add(sent.get(i));
       } else {
         boolean hasDoubt = reply.hasDoubt() || answer.path("status").asText().equals("unknown");
@@ -94,6 +95,12 @@ final class BatchAttempt {
     if (!left.equals(stored)) {
       state.replaceBatch(batch, left);
     }
+  }
+
+  /** The backup's cluster may have had a shorter retention, and forgotten a key that it billed. */
+  private static boolean wasLostByARestore(WaitingLine line, JsonNode answer) {
+    return answer.path("message").asText().contains(LOST_BY_A_RESTORE)
+        && line.isDatedAfter(Instant.now().minusMillis(NodeSettings.MIN_RETENTION_MS));
   }
 
   private List<WaitingLine> withLeft(List<WaitingLine> lines) {

@@ -33,6 +33,11 @@ record WaitingLine(
     return new WaitingLine(file, offset, line, dated, isReadAgain);
   }
 
+  boolean isDatedAfter(Instant time) {
+    return request.has(FIRST_SENT_AT)
+        && Instant.parse(request.get(FIRST_SENT_AT).asText()).isAfter(time);
+  }
+
   ObjectNode undatedRequest() {
     return request.deepCopy().without(FIRST_SENT_AT);
   }

@@ -437,6 +437,21 @@ class LogFollowerTest {
   }
 
   @Test
+  void aRestoreBringsBackNoLineThatAShorterRetentionMayHaveForgotten() throws Exception {
+    var restored = new ForgetfulCluster();
+    restored.restore(0);
+    for (int hours : new int[] {25, 23}) {
+      append(log, line("h" + hours, Instant.now().minus(Duration.ofHours(hours)).toString(), "w"));
+    }
+    var listing = new LogListing(log, List.of());
+    try (var anew =
+        new LogFollower(listing, folder.resolve("new"), mostWaitingBytes, restored, notices::add)) {
+      assertThat(anew.catchUp(Duration.ofMinutes(1))).isEqualTo(new LogFollower.Totals(1, 1, true));
+    }
+    assertThat(restored.bills()).singleElement().asString().startsWith("h23@");
+  }
+
+  @Test
   void noLineGrowsOldWhileNoNodeServes() throws Exception {
     outage = "cannot reach it";
     append(log, lines(1));

@@ -2,6 +2,7 @@ package io.tallyhall.range;
 
 import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -9,6 +10,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedPage;
+import io.tallyhall.api.FeedRestore;
 import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.HistoryPage;
@@ -254,6 +256,20 @@ class LineItemsTest {
     assertThat(rig.ask(read).status()).isEqualTo(Status.OK);
     rig.forgottenThroughMs = Rig.START_MS + HOUR_MS;
     assertThat(rig.ask(read).status()).isEqualTo(Status.TOO_OLD);
+  }
+
+  @Test
+  void aRestoreWithALongerRetentionClaimsNoRowsThatItsBackupHadForgotten() {
+    itemise(1_000, 1);
+    follow();
+    rig.skipTo(rig.millis() + 30 * HOUR_MS);
+    Rig restored = new Rig();
+    restored.retentionMs = 72 * HOUR_MS;
+    RiggedRestore.restore(rig, restored);
+
+    var conflict = (Answer.Conflict) restored.ask(ReadFeed.of(FeedSelection.ALL, cursor, 10));
+    FeedRestore restore = requireNonNull(FeedRestore.from(conflict.message()));
+    assertThat(restore.keptSince()).isEqualTo(restore.finishedAt().minusMillis(24 * HOUR_MS));
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.tallyhall.api.FeedRestore;
 import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadFeed;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.command.LineItem;
 import io.tallyhall.ledger.state.LedgerState;
@@ -86,11 +87,13 @@ public final class FeedRead {
     if (restoredAtMs <= cursor.startedAtMs()) {
       return OTHER_ORIGIN;
     }
+    // The backup's cluster may have had the shortest retention, which is that of a hold.
+    long backedUpSinceMs = restoredAtMs - Rules.MAX_TTL_MS;
     var restore =
         new FeedRestore(
             Long.toHexString(origin()),
             Instant.ofEpochMilli(restoredAtMs),
-            Instant.ofEpochMilli(keptSinceMs()));
+            Instant.ofEpochMilli(Math.max(keptSinceMs(), backedUpSinceMs)));
     return new Answer.Conflict(restore.toMessage(), null);
   }
 
