@@ -49,11 +49,12 @@ LOG.write_text(lines("a", 100))
 bill_once(LOG, STATE)
 follow()
 require(usage("acme")["used"] == database.rows() == 100, "the lines were not billed")
+# A backup writes the records in memory to a file, as a busy node does by itself.
+run("backup", BACKUP)
 nodes.traffic()
 for hours in (15, 14, 0.5, 0.5):
     nodes.pass_hours(hours)
     follow()
-    # A backup writes the records in memory to a file, as a busy node does by itself.
     run("backup", BACKUP)
 probe = {"workspace": "acme", "key": database.ask("select min(key) from tallyhall.line_items")}
 is_gone = eventually(lambda: settle("POST", "/v1/lookup", probe)["status"] == "not_found", 30)

@@ -261,8 +261,9 @@ class LineItemsTest {
   @Test
   void aRestoreWithALongerRetentionClaimsNoRowsThatItsBackupHadForgotten() {
     itemise(1_000, 1);
-    follow();
     rig.skipTo(rig.millis() + 30 * HOUR_MS);
+    follow();
+    rig.pass(1_000);
     Rig restored = new Rig();
     restored.retentionMs = 72 * HOUR_MS;
     RiggedRestore.restore(rig, restored);
@@ -270,6 +271,20 @@ class LineItemsTest {
     var conflict = (Answer.Conflict) restored.ask(ReadFeed.of(FeedSelection.ALL, cursor, 10));
     FeedRestore restore = requireNonNull(FeedRestore.from(conflict.message()));
     assertThat(restore.keptSince()).isEqualTo(restore.finishedAt().minusMillis(24 * HOUR_MS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"23, true", "26, false"})
+  void afterARestoreOnlyAReaderThatHasMissedNoRowMayGoOnByItself(int hours, boolean mayGoOn) {
+    itemise(1_000, 1);
+    follow();
+    rig.pass(1_000);
+    Rig restored = new Rig();
+    RiggedRestore.restore(rig, restored);
+    restored.skipTo(restored.millis() + hours * HOUR_MS);
+
+    var conflict = (Answer.Conflict) restored.ask(ReadFeed.of(FeedSelection.ALL, cursor, 10));
+    assertThat(FeedRestore.from(conflict.message()) != null).isEqualTo(mayGoOn);
   }
 
   @Test

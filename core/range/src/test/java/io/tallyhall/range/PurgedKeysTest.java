@@ -162,6 +162,20 @@ class PurgedKeysTest {
   }
 
   @Test
+  void aReaderIsToldOfRowsThatThePurgeEndedBeforeItCameBack() {
+    decide(WorkspaceChange.put(SHOP, EDIT.itemising(true), 0));
+    String cursor = ((FeedPage) decide(ReadFeed.of(FeedSelection.ALL, null, 10))).nextCursor();
+    decide(Decide.charge(SHOP, key(), BOTH));
+    purge();
+
+    Answer answer = decide(ReadFeed.of(FeedSelection.ALL, cursor, 10));
+    while (answer instanceof FeedPage page && page.hasMore()) {
+      answer = decide(ReadFeed.of(FeedSelection.ALL, page.nextCursor(), 10));
+    }
+    assertThat(answer.status()).isEqualTo(Status.TOO_OLD);
+  }
+
+  @Test
   void whatACallGotLateInThePurgeStaysTrueForTheRetention() {
     decide(WorkspaceChange.delete(SHOP, true, 0));
     passHours(ways == 1 ? 24 : 49);

@@ -88,12 +88,20 @@ public final class FeedRead {
       return OTHER_ORIGIN;
     }
     // The backup's cluster may have had the shortest retention, which is that of a hold.
-    long backedUpSinceMs = restoredAtMs - Rules.MAX_TTL_MS;
+    long sinceMs = Math.max(keptSinceMs(), restoredAtMs - Rules.MAX_TTL_MS);
+    if (cursor.fromMs() <= sinceMs - RecordStore.MARGIN_MS
+        && readingMs(cursor) >= RecordStore.MARGIN_MS) {
+      // A reader that went on by itself would hide the gap.
+      return new Answer.Conflict(
+          "this cursor is from before a restore and is at %s, so rows until %s may be gone; read again without it, and skip the ids that you have"
+              .formatted(Instant.ofEpochMilli(cursor.fromMs()), Instant.ofEpochMilli(sinceMs)),
+          null);
+    }
     var restore =
         new FeedRestore(
             Long.toHexString(origin()),
             Instant.ofEpochMilli(restoredAtMs),
-            Instant.ofEpochMilli(Math.max(keptSinceMs(), backedUpSinceMs)));
+            Instant.ofEpochMilli(sinceMs));
     return new Answer.Conflict(restore.toMessage(), null);
   }
 
@@ -123,14 +131,24 @@ public final class FeedRead {
     return term.node().records().remembersSinceMs(nowMs());
   }
 
-  /** Whether a record that the reader is owed may have expired. A span begins before its first. */
-  private boolean hasMissedRows(FeedCursor cursor) {
-    long readingMs = nowMs() - cursor.startedAtMs();
-    long keptAtItsStartMs = keptSinceMs() - readingMs;
+  private long readingMs(FeedCursor cursor) {
+    return nowMs() - cursor.startedAtMs();
+  }
+
+  /** The reader has missed a row if a record of this time or later has expired. */
+  private long owedSinceMs(FeedCursor cursor) {
+    long keptAtItsStartMs = keptSinceMs() - readingMs(cursor);
     // What expires in a reader's first hour was beyond the retention when it began.
-    return readingMs >= RecordStore.MARGIN_MS
-        && term.node().records().forgottenThroughMs(nowMs())
-            >= Math.max(Math.max(1, cursor.fromMs()), keptAtItsStartMs);
+    return readingMs(cursor) < RecordStore.MARGIN_MS
+        ? Long.MAX_VALUE
+        : Math.max(Math.max(1, cursor.fromMs()), keptAtItsStartMs);
+  }
+
+  private static Answer tooOld(FeedCursor cursor, long keptSinceMs) {
+    return new Answer.Refused(
+        Status.TOO_OLD,
+        "this cursor is at %s, and rows are kept only since %s; read again without it"
+            .formatted(Instant.ofEpochMilli(cursor.fromMs()), Instant.ofEpochMilli(keptSinceMs)));
   }
 
   private void scan(FeedCursor cursor) {
@@ -156,13 +174,11 @@ public final class FeedRead {
       // A split has taken the accounts that name these rows.
       term.node().redispatch(attempt);
       return;
-    } else if (hasMissedRows(cursor)) {
-      attempt.reply(
-          new Answer.Refused(
-              Status.TOO_OLD,
-              "this cursor is at %s, and rows are kept only since %s; read again without it"
-                  .formatted(
-                      Instant.ofEpochMilli(cursor.fromMs()), Instant.ofEpochMilli(keptSinceMs()))));
+    }
+    long owedSinceMs = owedSinceMs(cursor);
+    long keptSinceMs = keptSinceMs();
+    if (term.node().records().forgottenThroughMs(nowMs()) >= owedSinceMs) {
+      attempt.reply(tooOld(cursor, keptSinceMs));
       return;
     }
     FeedCursor next =
@@ -172,7 +188,15 @@ public final class FeedRead {
     boolean hasMore = !next.isBetweenPasses() || next.fromMs() < nowMs() - CAUGHT_UP_MS;
     FeedRows rows =
         new FeedRows(page.records(), ledger.accounts(), request.selection().workspace());
-    term.node().inWorker(() -> page(rows.decode(), next, hasMore), attempt::reply);
+    term.node()
+        .inWorker(
+            () -> {
+              List<FeedRow> decoded = rows.decode();
+              return rows.hasPurgedRowBetween(owedSinceMs, keptSinceMs)
+                  ? tooOld(cursor, keptSinceMs)
+                  : page(decoded, next, hasMore);
+            },
+            attempt::reply);
   }
 
   private Answer page(List<FeedRow> rows, FeedCursor next, boolean hasMore) {

@@ -33,6 +33,8 @@ final class FeedRows {
   /** By the workspace's hash. Accounts may be read only on the decision thread. */
   private final Map<Long, List<Names>> names = new HashMap<>();
 
+  private final List<Long> purgedTimesMs = new ArrayList<>();
+
   /** {@code only} is the one workspace that is wanted, if any: another may share its hash. */
   FeedRows(List<RecordPages.Found> records, Accounts accounts, @Nullable String only) {
     this.records = records;
@@ -67,10 +69,9 @@ final class FeedRows {
       lastId = id;
       String key = new String(item.key(), UTF_8);
       Names its = namesOf(Details.across(details, found.position()), key);
-      if (cost != null
-          && its != null
-          && !RecordLife.hasEnded(record, its.limitSet)
-          && (only == null || only.equals(its.workspace))) {
+      if (its == null || RecordLife.hasEnded(record, its.limitSet)) {
+        purgedTimesMs.add(found.endedAtMs());
+      } else if (cost != null && (only == null || only.equals(its.workspace))) {
         rows.add(
             new FeedRow(
                 id,
@@ -85,6 +86,11 @@ final class FeedRows {
       }
     }
     return rows;
+  }
+
+  /** After {@link #decode}. A purge can end a row hours before its file expires. */
+  boolean hasPurgedRowBetween(long fromMs, long beforeMs) {
+    return purgedTimesMs.stream().anyMatch(timeMs -> fromMs <= timeMs && timeMs < beforeMs);
   }
 
   /**
