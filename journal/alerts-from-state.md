@@ -35,13 +35,35 @@ A member's row lacked its subject's name, which its alert needs. The first desig
 Keeping the lowest limit since the last look would have been less code, but misses low balances and a threshold that is reached twice.
 A sole holder no longer notes its work before a late raise, and a late PUT no longer corrects the watch by itself. A split workspace without a wallet still needs the holders' notes.
 
-The balance of a period that ended idle in an outage is not told. An hour's outage on a limit by the minute would otherwise ask for 60 top-ups.
+The balance of a period that ended idle in an outage is not told. An hour's outage on a limit by the minute would otherwise ask for dozens of top-ups.
 
 ## The row of a deleted limit
 
 Telling every period in which a limit was ever live was tried first. Each sign-up that took a plan with an anchor then sent a `final` for an empty row that no read shows, and a receiver might bill a fee for it. So the alert comes when the row does.
 
+## Against the reference
+
+`AlertsAgainstReferenceTest` gives the random histories alerts, and counts the ids of each kind of event, for subjects and for members. It also plays histories twice, with a purge between them.
+In a split workspace it demands only the first alert of each threshold, and for denials it checks only that one comes and that there are no more than denials.
+
+Under format 8, 94 of 400 histories differed, and 52 of 100 with a purge. The shrunk stories that were read had every script's kind but the threshold that holds only within an outage, which is now a fixed story.
+
+On the first version of the fixes it found these, which are mended:
+
+- A replaced limit told a low balance after its wallet had moved its size on.
+- A wallet's events that a grant applied on its way had no look after them.
+- An old counter was dropped after an outage, before the sweep or a late change reached it.
+- A limit that came back judged its own old counters by its successor's changes.
+- Credit that ended at a waiting change's instant reached a threshold for no time at all.
+
+## Zone tables that differ
+
+Seed 105826 of 0.7.0 had an empty period that began a second after the end of the one before. A period is fitted only to a stored neighbour, and that one had been dropped.
+Outages of 3 to 60 hours with tables that differ by a second leave no such gap between two `final` alerts. The seed itself was not replayed.
+
 ## What remains
 
+- A percentage that is added below one that has been told is not sent in that period, since only the highest is remembered.
+- In seeds 2281 and 3169, the ledger sends a threshold that the reference lacks. Both have a hold on a replaced limit. In the first the alert is true by its row; the second, which repeats a replaced limit's threshold after a refund, was not traced.
 - More than eight changes of one limit between two visits of a counter lose the oldest. In a cluster they must all overtake one sweep. In a restore it is enough that they follow the backup, and the subject's later ids can then differ.
 - A restore with no logs from a backup of 0.8.0 gives resent work's thresholds of subjects the ids of format 9.

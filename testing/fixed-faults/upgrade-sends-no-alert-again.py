@@ -6,11 +6,12 @@ own, of a subject and of a member. The nodes are upgraded one at a time. More wo
 backup from before all that work must give the same ids.
 """
 
+import shutil
 import time
 from collections import Counter
 
-from harness import eventually, require, split, tallyhall, verdict
-from operator_kit import Books, backup, log, now, process, start, url, wait
+from harness import SCRATCH, eventually, require, split, tallyhall, verdict
+from operator_kit import Books, backup, kill, log, must, now, process, start, url, wait
 from release_kit import launcher_of
 
 from webhook_kit import HOOK_PORT, Post, receive
@@ -63,6 +64,14 @@ for name in CUSTOMERS:
     books.grant(name, "t", "payment", 1000, expires_at="never")
     books.put(name, "t", 0, alert_at=[50], alert_below=500)
 put_for_parties(1000)
+for name in CUSTOMERS:
+    # No line of the logs has this subject, so only the restored cluster's sweep can find it.
+    books.put(name, "idle", 1000, meter="u", per="subject", alert_at=[50])
+    must(
+        "POST",
+        "/v1/charge",
+        {"workspace": name, "key": "old", "subject": "bob", "amounts": {"u": 400}},
+    )
 split("split", 3)
 backup()
 time.sleep(2)
@@ -79,12 +88,15 @@ books.changes.append({"op": "format", "version": 9, "time": now()})
 time.sleep(2)
 for name in CUSTOMERS:
     books.put(name, "t", 0, alert_below=450)
+    books.put(name, "idle", 700, meter="u", per="subject", alert_at=[50])
 put_for_parties(700)
-expect("after the upgrade and a cut", "subject 80", "member 80")
+expect("after the upgrade and a cut", "subject 80", "member 80", "idle 50")
 spend("b", 10)
 expect("after more work")
 
 before, sent = events(posts), len(posts)
+kill(1, 2)
+shutil.rmtree(SCRATCH / "slot1")
 done = books.restore("--with-webhook", "--accept-guesses")
 require(done.returncode == 0, f"the restore failed: {done.stderr}")
 eventually(lambda: len(events(posts[sent:])) >= len(before), 30)

@@ -57,6 +57,16 @@ class AlertsAgainstReferenceTest {
   @ValueSource(
       strings = {
         """
+        change to plan [tokens 0/1h at 100]; grant g1 500 on tokens expires never
+        reserve k1 500 until 01:40; wait until 01:10; grant g2 1000 on tokens expires 01:30
+        charge k2 400; wait until 02:10, DOWN
+        """,
+        """
+        change to plan [users 1500/1h each soft]; charge k1 100 by ann
+        replace users 1100/1h each at 30; override users for ann with 300; wait until 03:00
+        replace users 600/1h each soft
+        """,
+        """
         change to plan [tokens 500/1h at 150]; reserve k1 700 until 00:10; replace tokens 1100/1h
         replace tokens 0/1h soft; delete the workspace; put tokens 300/1h at 30 at 150
         """,

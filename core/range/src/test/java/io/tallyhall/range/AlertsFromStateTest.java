@@ -12,6 +12,7 @@ import io.tallyhall.api.Alert;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
@@ -24,7 +25,9 @@ import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +35,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alert comes whatever made it true, and one event has one id, also across an upgrade. */
 @ParameterizedClass
@@ -155,9 +160,21 @@ class AlertsFromStateTest {
   }
 
   @Test
+  @ExpectedToFail("only the highest percentage that was told is remembered")
+  void aNewThresholdBelowOneThatWasToldIsTold() {
+    begin(MONTHLY.withAlertAt(80), 1_000);
+    charge(850, Party.NONE);
+    news();
+    put(MONTHLY.withAlertAt(50, 80), 1_000);
+    assertThat(news()).containsExactly("at 50");
+  }
+
+  @Test
   void aMemberThatNoSweepCanNameIsToldWhenItIsDenied() {
+    rig.clusterFormat = 8;
     begin(MONTHLY.withPer(Per.MEMBER), 1_000);
     charge(600, ANN);
+    rig.clusterFormat = 9;
     put(MONTHLY.withPer(Per.MEMBER).withAlertAt(100), 500);
     decided(rig, Decide.charge(SHOP, "more", tokens(1)).by(ANN));
     assertThat(news()).containsExactly("ann/key-7 at 100");
@@ -261,6 +278,29 @@ class AlertsFromStateTest {
     assertThat(news()).containsExactly("ann at 80");
     decided(rig, new Request.PutLimit(SHOP, "each", EACH, 600, null, 0));
     assertThat(news()).containsExactlyInAnyOrder("ann at 100", "bob at 50");
+  }
+
+  /** The periods of an outage are worked out by the next leader's tables. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 39, 40, 41, 42, 43, 60})
+  void finalAlertsLeaveNoSliverWhereZoneTablesDifferByASecond(int idleHours) {
+    rig.zones = _ -> ZoneOffset.UTC;
+    begin(HOURLY.withCalendar("Test/Zone", null).withAlertAt(80), 1_000);
+    rig.zones = _ -> ZoneOffset.ofTotalSeconds(-1);
+    passTo(idleHours * HOUR_MS + MINUTE_MS);
+    rig.pass(CENSUS_MS);
+
+    List<LimitUsage> rows =
+        byId.values().stream()
+            .map(Alert::usage)
+            .sorted(Comparator.comparingLong(LimitUsage::periodStartMs))
+            .toList();
+    assertThat(rows.size()).isGreaterThanOrEqualTo(Math.min(idleHours, 40));
+    for (int i = 1; i < rows.size(); i++) {
+      long gapMs = rows.get(i).periodStartMs() - rows.get(i - 1).periodEndMs();
+      // Periods that could no longer be read are passed over whole.
+      assertThat(gapMs == 0 || gapMs >= HOUR_MS).as("a gap of %d ms", gapMs).isTrue();
+    }
   }
 
   private void begin(LimitSpec spec, long size) {

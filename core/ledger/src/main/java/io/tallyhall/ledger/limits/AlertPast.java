@@ -129,7 +129,8 @@ public record AlertPast(boolean datesItsLife, long firstBelow, long cuts, List<S
   /** If so, the stints since it went were not theirs. */
   private static boolean comesBackWithItsOwnCounters(
       LimitSet before, Limit put, Limit last, Period current) {
-    return before.hasCountersOf(put, current)
+    return put.id() != last.id()
+        && put.id() < before.limits().size()
         && before.successors().last(new CounterKey(put.id(), current.endMs())).limit() != last.id();
   }
 

@@ -110,8 +110,8 @@ final class Limits {
     wanted.values().forEach(terms -> enter(terms, true, nowMs));
   }
 
-  void lookForAlerts(boolean isDown) {
-    var outlook = new Watcher.Outlook(isSplit, isDown);
+  void lookForAlerts(boolean isDown, long nowMs) {
+    var outlook = new Watcher.Outlook(isSplit, isDown, nowMs);
     wallets.values().forEach(wallet -> wallet.lookForAlerts(outlook, alerts));
     subjects.forEach((name, subject) -> subject.lookForAlerts(name, alerts));
   }

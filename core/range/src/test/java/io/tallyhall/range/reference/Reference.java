@@ -15,7 +15,7 @@ public final class Reference {
   public String take(Step step) {
     limits.isSplit |= step == Step.Aside.SPLIT;
     String answer = answer(step);
-    limits.lookForAlerts(false);
+    limits.lookForAlerts(false, nowMs);
     return answer;
   }
 
@@ -87,7 +87,7 @@ public final class Reference {
       nowMs = jobs.values().stream().mapToLong(Job::expiresAtMs).reduce(tickMs, Math::min);
       limits.wallets.values().forEach(wallet -> wallet.noteLive(nowMs));
       jobs.values().stream().filter(job -> job.expiresAtMs() == nowMs).forEach(Job::expire);
-      limits.lookForAlerts(isDown);
+      limits.lookForAlerts(isDown, nowMs);
       for (PlainWallet wallet : limits.wallets.values()) {
         wallet.expireCredit(nowMs);
         wallet.endPeriods(nowMs);
@@ -98,7 +98,7 @@ public final class Reference {
         limits.change(pending, nowMs);
         pending = null;
       }
-      limits.lookForAlerts(isDown);
+      limits.lookForAlerts(isDown, nowMs);
     }
     return "ok";
   }

@@ -132,8 +132,9 @@ final class Watcher {
       if (lowFundings.add(funding)) {
         due.allow(kind);
       }
-      // An outage's idle periods ask for no top-up.
-      if ((period.billed > 0 || !outlook.isDown()) && toldFundings.add(funding)) {
+      // An idle period asks for no top-up if it is over before the next look.
+      if ((period.billed > 0 || !(outlook.isDown() || period.endMs <= outlook.nowMs()))
+          && toldFundings.add(funding)) {
         due.demand(kind);
       }
     }
@@ -152,5 +153,5 @@ final class Watcher {
   }
 
   /** What the cluster can see. */
-  record Outlook(boolean isSplit, boolean isDown) {}
+  record Outlook(boolean isSplit, boolean isDown, long nowMs) {}
 }
