@@ -30,4 +30,4 @@ The tests are `WalletStoriesTest.aHoldGrowsAfterANewAnchorIntoWhatTheNewLimitHas
 
 The reference then found that the third fix had let a subject's hold grow without bound once its soft limit turned hard. Such a growth is now judged by the hard limit (`ReferenceStoriesTest.aSubjectsHoldGrowsOnlyIntoTheRoomOfALimitThatHasTurnedHard`).
 
-**Still open.** A deleted limit, a limit that was put on the meter later, and a whole workspace's soft limit that has turned hard. All need a hold with a size for each limit, which its record, refunds and restores would have to follow. `ReportTest` has two tests that are expected to fail. A suspended workspace denies a reserve that fits, so it is right to refuse a growth too.
+**Still open.** A deleted limit, a limit that was put on the meter later, and a whole workspace's soft limit that has turned hard. All need a hold with a size for each limit, which its record, refunds and restores would have to follow. `ReportTest` has three tests that are expected to fail. A suspended workspace denies a reserve that fits, so it is right to refuse a growth too.

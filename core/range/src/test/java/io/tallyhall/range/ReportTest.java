@@ -367,6 +367,19 @@ class ReportTest {
     assertThat(grow(20)).isTrue();
   }
 
+  @Test
+  @ExpectedToFail("Nothing would bound the growth on the soft limit that admitted the hold")
+  void aHoldGrowsOnceItsSoftLimitHasTurnedHard() {
+    rig = new Rig();
+    key = "stream";
+    LimitSpec hard = LimitSpec.of("tokens", PeriodKind.DAY);
+    rig.ask(new Request.PutLimit(SHOP, "cap", hard.withSoft(true), 100, null, 0));
+    rig.reserve(key, 10, 60_000);
+    rig.ask(new Request.DeleteLimit(SHOP, "cap", null, 0));
+    PlansTest.decided(rig, new Request.PutLimit(SHOP, "cap", hard, 100, null, 0));
+    assertThat(grow(20)).isTrue();
+  }
+
   private Boolean grow(long size) {
     return ((Answer.Reported) rig.ask(report(1).growingTo(tokens(size)))).grown();
   }
