@@ -38,7 +38,7 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 6, 8})
+  @ValueSource(ints = {5, 6})
   void aNodeDoesNotJoinThoseOfAnOlderReleaseAndCanGoBack(int earlier) {
     TestCluster old = new TestCluster(1).plan(3);
     old.nodes.forEach(node -> node.format = earlier);
@@ -57,9 +57,9 @@ class UpgradeTest {
     old.await("it is back", 30_000, first::isReady);
   }
 
-  @Test
-  void aClusterKeepsTheLastReleasesFormatUntilItsLastNodeIsUpgraded() {
-    int earlier = ClusterFormat.RELEASE_0_7;
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterFormat.RELEASE_0_7, ClusterFormat.RELEASE_0_8})
+  void aClusterKeepsTheLastReleasesFormatUntilItsLastNodeIsUpgraded(int earlier) {
     TestCluster old = new TestCluster(1).plan(3);
     old.nodes.forEach(node -> node.format = earlier);
     old.startAll().run(10_000);
