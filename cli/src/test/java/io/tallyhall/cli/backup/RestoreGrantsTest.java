@@ -98,6 +98,11 @@ class RestoreGrantsTest extends LoggedCluster {
     }
     rig.backUp(false);
     spendInEachOfManyHours();
+    if (isForgotten) {
+      // So large a wallet forgets only once it has grown by a part.
+      IntStream.range(0, 100).forEach(i -> change(grant("later " + i, 1)));
+      source.pause(60_000 - rig.nowMs() % 60_000 + 2_000);
+    }
     change(grant("another", 1));
     change(grant("top-up", 50));
 

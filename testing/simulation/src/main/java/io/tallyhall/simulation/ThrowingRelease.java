@@ -4,6 +4,7 @@ import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.stream.Collectors.toSet;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.replication.ReplicaStop;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.simulation.faults.Nemesis;
@@ -116,7 +117,8 @@ final class ThrowingRelease {
         () -> {
           List<Bounds> waiting = waitingBounds();
           return undecided.get().stream()
-              .allMatch(key -> waiting.stream().anyMatch(bounds -> bounds.contains(key)));
+              .map(this::whatItNeeds)
+              .allMatch(needed -> waiting.stream().anyMatch(needed::overlaps));
         });
     // A node on a new disk is ready only once each replica of the old one has been rebuilt.
     if (cluster.goneIdentities().isEmpty()) {
@@ -125,6 +127,12 @@ final class ThrowingRelease {
           "getting ready beside a stopped range",
           () -> cluster.machinesInService().stream().allMatch(this::isAsReadyAsItCanBe));
     }
+  }
+
+  /** After a vouch, a split workspace is counted again, and that takes all of its ranges. */
+  private Bounds whatItNeeds(Position key) {
+    Bounds workspace = new Bounds(key.firstOfWorkspace(), key.lastOfWorkspace());
+    return cluster.vouches().mayHaveMarked(workspace) ? workspace : new Bounds(key, key);
   }
 
   private boolean isAsReadyAsItCanBe(Machine machine) {

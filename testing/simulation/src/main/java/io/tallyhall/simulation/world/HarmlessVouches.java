@@ -58,10 +58,14 @@ public final class HarmlessVouches {
     Bounds bounds = replica.bounds();
     if (bounds != null
         && replica.group() != Groups.DIRECTORY
-        && (vouchedRanges.contains(replica.group()) || marked.stream().anyMatch(bounds::overlaps))
+        && (vouchedRanges.contains(replica.group()) || mayHaveMarked(bounds))
         && marked.stream().noneMatch(each -> each.covers(bounds))) {
       marked.add(bounds);
     }
+  }
+
+  public boolean mayHaveMarked(Bounds bounds) {
+    return marked.stream().anyMatch(bounds::overlaps);
   }
 
   public Request redated(Request request) {
