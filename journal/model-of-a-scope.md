@@ -43,11 +43,14 @@ Only the first was built, for the one part that is nearly sure. A model measured
 | 6 characters | 95, 129, 91 | the same | 73, 101, 70 |
 | 40 characters | 63, 88, 50 | the same | 49, 78, 33 |
 
-Words alone never pass the usage, but lose a fifth to two thirds of an ordinary stream. **We chose the first column, and no floor at all while the pieces average 3 bytes or fewer.** Rule 3 mends the rest on a healthy cluster.
+Words alone never pass the usage, but lose a fifth to two thirds of an ordinary stream. The first column was built first, with no floor while the pieces averaged 3 bytes or fewer.
+A second model tried it on 14 texts, in 12 kinds of chunk, with three tokenizers. It passed the usage in 51 of the 504, by up to 335% for blanks and 181% for Russian in pairs of letters.
+**So the floor is a token for each space beside a word, up to the estimate.** That came to 70% of the usage at most, and no token of the three vocabularies has a space after a letter or sign. It gives 47 to 69% of English and code that come a token at a time, and nothing for Chinese or Japanese.
+It is a floor of the whole reply, and is not added to a running usage, which may be ahead of its text. Rule 3 mends the rest on a healthy cluster.
 The spool gets no floor, since a bill that another process has read cannot be taken back.
 
-**What stays.** A kill loses the prompt's estimate, because any part of it may turn out cached, and all estimates of an unchecked stream (`kill-loses-a-models-prompt`).
-And if the hold expires in an outage, what was reported stands even if the usage is lower (`expired-hold-keeps-a-reported-estimate`). That takes a close with a stream under way, or a server that cuts tokens into pieces of 4 to 6 bytes.
+**What stays.** A kill loses the prompt's estimate, because any part of it may turn out cached, the reply above its floor, and all estimates of an unchecked stream (`kill-loses-a-models-prompt`).
+And if the hold expires in an outage, what was reported stands even if the usage is lower (`expired-hold-keeps-a-reported-estimate`). That takes a close with a stream under way. So does a spool's running bill that somebody settles before the usage comes.
 
 ## Other choices
 

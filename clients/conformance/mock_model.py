@@ -6,7 +6,7 @@ from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
-WORD = {"content": "word"}
+WORD = {"content": " yes"}
 CACHED = {"prompt_tokens_details": {"cached_tokens": 8}}
 
 
@@ -56,6 +56,9 @@ REPLIES: dict[str, list[Any]] = {
     "routed": [says(WORD)] * 3 + [STOP, says({"content": ""}, usage=usage(12, 30, **CACHED))],
     "empty_usage": [says(WORD, usage={})] * 3 + [STOP],
     "letters": [says({"content": "w"})] * 40 + ["pauses", *ending(7)],
+    "pieces": [says({"content": it}) for it in (" int", "erna", "tion", "als ") * 3]
+    + ["pauses", *ending(7)],
+    "ahead": [says(WORD, usage=usage(12, 3))] * 3 + ["pauses", *ending(3)],
     "splits": [says(WORD)] * 20 + ["pauses", *ending(7)],
     "mirrored": [says({"reasoning": "hmm,", "reasoning_content": "hmm,"})] * 3 + [STOP],
     "beside": [says(WORD)] * 3

@@ -162,7 +162,7 @@ class Caller:
             case "model", Call():
                 for _ in range(pick.randint(1, 4)):
                     call.words += 1
-                    self._step("heard", scope, text="word")
+                    self._step("heard", scope, text=" yes")
                     if call.has_running_usage:
                         self._step("used", scope, usage=[call.prompt, 0, call.words])
             case "other", None:

@@ -7,6 +7,8 @@ import type { Scope } from "./scope.js";
 import { type CallShare, NO_SHARE } from "./tally.js";
 
 const BYTES_PER_TOKEN = 4;
+/** A tokenizer cuts at each space beside a word, however a server cuts the text. */
+const WORD_GAP = /(?<=\S) | (?=\S)/g;
 
 /** Of a chat completion, or of a response. */
 export interface OpenAiUsage {
@@ -51,8 +53,8 @@ export class ModelCall {
   #output = 0;
   /** The text that no usage has counted yet. */
   #bytes = 0;
-  #pieces = 0;
   #chunks = 0;
+  #gaps = 0;
   #hasInput = false;
   #inputIsFinal = false;
   #outputIsCurrent = false;
@@ -134,7 +136,7 @@ export class ModelCall {
   #hear(output: unknown): boolean {
     const texts = replyText(output);
     for (const text of texts) {
-      this.#pieces += text.match(/\S+/g)?.length ?? 1;
+      this.#gaps += text.match(WORD_GAP)?.length ?? 0;
       this.#hasTextSinceUsage = true;
       this.#outputIsCurrent = false;
     }
@@ -149,7 +151,7 @@ export class ModelCall {
     if (output) {
       const hasMoved = output !== this.#output;
       if (hasMoved) {
-        [this.#output, this.#bytes, this.#pieces] = [output, 0, 0];
+        [this.#output, this.#bytes] = [output, 0];
       }
       const isOver = follows === "usage" || follows === "nothing" || !this.#hasTextSinceUsage;
       this.#outputIsCurrent = hasMoved || isOver;
@@ -171,8 +173,7 @@ export class ModelCall {
     const output_tokens = this.#outputIsCurrent ? 0 : tokensIn(this.#bytes);
     const isFinal = cached_tokens > 0 || (this.#inputIsFinal && !this.#hasTextSinceUsage);
     const input: Amounts = { input_tokens: this.#input - cached_tokens };
-    // Smaller pieces are probably parts of tokens.
-    const least = this.#bytes > 3 * this.#pieces ? Math.min(this.#pieces, output_tokens) : 0;
+    const least = Math.min(Math.max(0, this.#gaps - this.#output), output_tokens);
     const share: CallShare = {
       counted: {
         output_tokens: this.#output,

@@ -1,6 +1,7 @@
 /** Finds the text that a model reads or writes, in the shapes that SDKs give it. */
 
 const REPLY_FIELDS = /^(content|text|arguments|input|refusal|transcript|thinking|summary)$/;
+const NOT_REPLY = /^(logprobs|annotations|context|search_results)$/;
 const NOT_PROMPT =
   /^((.*_)?(id|url|data|signature)|.*Id|role|type|model|status|format|detail|encrypted_content|cache_control|annotations|logprobs|extra_content|provider(Options|Metadata))$/;
 const MEDIA = /image|audio|video|media|screenshot|^(input_)?file(-|$)/;
@@ -26,7 +27,12 @@ export function promptText(prompt: unknown): string[] {
 
 /** Only known fields, since servers add their own to every chunk. */
 export function replyText(output: unknown): string[] {
-  return textsIn(output, REPLY_FIELDS, /^logprobs$/);
+  // Beside a choice's delta, some servers repeat it or give all the text so far.
+  const parts = [output].flat(2).map((it) => {
+    const delta = (it as { delta?: unknown })?.delta;
+    return delta && typeof delta === "object" ? delta : it;
+  });
+  return textsIn(parts, REPLY_FIELDS, NOT_REPLY);
 }
 
 function textsIn(root: unknown, textFields: RegExp, skipped: RegExp): string[] {

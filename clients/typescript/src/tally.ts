@@ -20,7 +20,7 @@ export async function recordKey(key: string): Promise<string> {
 export interface CallShare {
   counted: Amounts;
   estimated: Amounts;
-  /** The part of the estimate that its usage will hardly fall below. */
+  /** The part of the estimate that its usage cannot fall below. */
   least: Amounts;
 }
 

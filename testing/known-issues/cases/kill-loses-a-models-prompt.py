@@ -1,7 +1,7 @@
 """A killed caller loses at most its last second of work, also in a model's stream.
 
-A stream with a prompt of 1,000 tokens gives a word every 20 ms, and its caller is killed after 3 s.
-The prompt and all words but the last second's must be billed. CONTROL=1: the reader hangs up instead.
+A stream with a prompt of 1,000 tokens gives a token every 20 ms, and its caller is killed after 3 s.
+The prompt and all tokens but the last second's must be billed. CONTROL=1: the reader hangs up instead.
 """
 
 from callers_kit import CONTROL, figures, model_limits, python_caller, start_nodes
@@ -19,7 +19,7 @@ with Client(os.environ["URL"]).stream_reservation("acme", amounts, ttl=3) as hol
             print("streamed")
             if os.environ.get("CONTROL") == "1":
                 break
-        call.heard("word")
+        call.heard("word" if count % 2 else " key")
         time.sleep(0.02)
 """
 
@@ -29,8 +29,8 @@ caller = python_caller(SOURCE)
 caller.expect("streamed")
 caller.wait() if CONTROL else caller.kill()
 require(eventually(lambda: not any(figures("acme", "held").values()), 20), "the hold did not end")
-prompt, words = (figures("acme")[meter] for meter in ("input_tokens", "output_tokens"))
+prompt, reply = (figures("acme")[meter] for meter in ("input_tokens", "output_tokens"))
 verdict(
-    f"billed {prompt} of the prompt's 1000 tokens, and {words} of 150 words",
-    prompt < 1000 or words < 100,
+    f"billed {prompt} of the prompt's 1000 tokens, and {reply} of the reply's 150",
+    prompt < 1000 or reply < 100,
 )

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 _REPLY_FIELDS = re.compile("content|text|arguments|input|refusal|transcript|thinking|summary")
+_NOT_REPLY = re.compile("logprobs|annotations|context|search_results")
 _NOT_PROMPT = re.compile(
     "(.*_)?(id|url|data|signature)|.*Id|role|type|model|status|format|detail|encrypted_content"
     "|cache_control|annotations|logprobs|extra_content|provider(Options|Metadata)"
@@ -39,7 +40,10 @@ def prompt_text(prompt: object) -> list[str]:
 
 def reply_text(output: object) -> list[str]:
     """Only known fields, since servers add their own to every chunk."""
-    return _texts(output, _REPLY_FIELDS.fullmatch, lambda name: name == "logprobs")
+    # Beside a choice's delta, some servers repeat it or give all the text so far.
+    parts = output if isinstance(output, list) else [output]
+    parts = [it if isinstance(delta := field(it, "delta"), str | None) else delta for it in parts]
+    return _texts(parts, _REPLY_FIELDS.fullmatch, _NOT_REPLY.fullmatch)
 
 
 def _texts(

@@ -1,5 +1,6 @@
 """Counts a model's reply, whose exact usage comes last or not at all."""
 
+import re
 from typing import Any, Literal
 
 from tallyhall._answers import Amounts, check_amounts
@@ -8,6 +9,8 @@ from tallyhall._reservations import AsyncReservation, Reservation
 from tallyhall._tally import CallShare
 
 _BYTES_PER_TOKEN = 4
+# A tokenizer cuts at each space beside a word, however a server cuts the text.
+_WORD_GAP = re.compile(r"(?<=\S) | (?=\S)")
 _INPUT, _CACHED, _OUTPUT = "input_tokens", "cached_tokens", "output_tokens"
 # What may follow a usage: more text, another usage, or nothing.
 _Next = Literal["text", "usage", "nothing"]
@@ -25,8 +28,8 @@ class ModelCall:
         self._input = _tokens_in(utf8_length(prompt_text(prompt)))
         self._cached = self._output = 0
         # The text that no usage has counted yet.
-        self._bytes = self._pieces = 0
-        self._chunks = 0
+        self._bytes = 0
+        self._chunks = self._gaps = 0
         self._has_input = self._input_is_final = self._output_is_current = False
         self._has_text_since_usage = self._knows_shape = False
         self._count(makes_room=True)
@@ -77,7 +80,7 @@ class ModelCall:
     def _hear(self, output: object) -> bool:
         if texts := reply_text(output):
             self._bytes += utf8_length(texts)
-            self._pieces += sum(len(text.split()) or 1 for text in texts)
+            self._gaps += sum(len(_WORD_GAP.findall(text)) for text in texts)
             self._chunks, self._has_text_since_usage = self._chunks + 1, True
             self._output_is_current = False
         return bool(texts)
@@ -87,7 +90,7 @@ class ModelCall:
         check_amounts("usage", {_INPUT: input_tokens, _CACHED: cached, _OUTPUT: output})
         if output:
             if has_moved := output != self._output:
-                self._output, self._bytes, self._pieces = output, 0, 0
+                self._output, self._bytes = output, 0
             is_over = follows in ("usage", "nothing") or not self._has_text_since_usage
             self._output_is_current = has_moved or is_over
         self._has_text_since_usage = False
@@ -106,8 +109,7 @@ class ModelCall:
         estimated = {_OUTPUT: 0 if self._output_is_current else _tokens_in(self._bytes)}
         is_final = cached or (self._input_is_final and not self._has_text_since_usage)
         (counted if is_final else estimated)[_INPUT] = self._input - cached  # type: ignore[index]
-        # Smaller pieces are probably parts of tokens.
-        least = min(self._pieces, estimated[_OUTPUT]) if self._bytes > 3 * self._pieces else 0
+        least = min(max(0, self._gaps - self._output), estimated[_OUTPUT])
         share = CallShare(counted, estimated, {_OUTPUT: least})
         with self._hold._own_scope().lock:
             self._hold._scope.tally.revise(self._share, share)

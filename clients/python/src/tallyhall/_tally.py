@@ -30,7 +30,7 @@ class CallShare:
 
     counted: Amounts
     estimated: Amounts
-    # The part of the estimate that its usage will hardly fall below.
+    # The part of the estimate that its usage cannot fall below.
     least: Amounts
 
 

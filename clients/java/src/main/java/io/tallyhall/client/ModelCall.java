@@ -16,7 +16,9 @@ public final class ModelCall {
   private static final String CACHED = "cached_tokens";
   private static final String OUTPUT = "output_tokens";
   private static final int BYTES_PER_TOKEN = 4;
-  private static final Pattern WORD = Pattern.compile("\\S+");
+
+  /** A tokenizer cuts at each space beside a word, however a server cuts the text. */
+  private static final Pattern WORD_GAP = Pattern.compile("(?U)(?<=\\S) | (?=\\S)");
 
   private final HoldKeeper keeper;
   private CallShare share = CallShare.NONE;
@@ -27,7 +29,7 @@ public final class ModelCall {
   /** The text that no usage has counted yet. */
   private long bytes;
 
-  private long pieces;
+  private long gaps;
   private long chunks;
   private boolean hasInput;
   private boolean inputIsFinal;
@@ -47,7 +49,7 @@ public final class ModelCall {
       return;
     }
     bytes += text.getBytes(UTF_8).length;
-    pieces += Math.max(1, WORD.matcher(text).results().count());
+    gaps += WORD_GAP.matcher(text).results().count();
     chunks++;
     hasTextSinceUsage = true;
     outputIsCurrent = false;
@@ -66,7 +68,7 @@ public final class ModelCall {
     // A zero says nothing, nor does an output that stands still while text comes.
     if (outputTokens > 0 && outputTokens != output) {
       output = outputTokens;
-      bytes = pieces = 0;
+      bytes = 0;
       outputIsCurrent = true;
     } else if (outputTokens > 0) {
       outputIsCurrent = !hasTextSinceUsage;
@@ -92,8 +94,7 @@ public final class ModelCall {
     Amounts prompt = Amounts.of(INPUT, input - apart);
     Amounts counted = Amounts.of(CACHED, apart).withoutZeros().atLeast(Amounts.of(OUTPUT, output));
     Amounts estimated = Amounts.of(OUTPUT, unsure);
-    // Smaller pieces are probably parts of tokens.
-    long least = bytes > 3 * pieces ? Math.min(pieces, unsure) : 0;
+    long least = Math.min(Math.max(0, gaps - output), unsure);
     CallShare next =
         new CallShare(
             isFinal ? counted.atLeast(prompt) : counted,
