@@ -59,5 +59,5 @@ And if the hold expires in an outage, what was reported stands even if the usage
 | When a usage's input is exact | When it names cached tokens, is the stream's last, or is the only one. Otherwise it stays an estimate of the right size. | At `finish_reason`, since the cached count can follow. Java's `used` cannot know that a stream has ended. |
 | Growth after the hold has expired | A `check` for the further amounts. | The cap, which would let a stream pass a hard limit on a healthy cluster. |
 | A denial after the wait | The scope sends its reserve again in the background. | A `check`, which the scope's own late hold could make fail. |
-| Syncing the spool | Rename at once, sync in batches on another thread, and only then delete the older file. | Syncing before the rename would put every scope's disk wait on the thread that reports. |
+| Syncing the spool | Rename at once, sync in batches on another thread, and only then delete the older file. One that may have estimates goes at once. | Syncing before the rename would put every scope's disk wait on the thread that reports. |
 | Text in a prompt, and in a reply | All strings but ids and media, and only known fields. | One rule for both: a customer can hide text in any field, and servers add fields to every chunk. |

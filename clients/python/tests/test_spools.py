@@ -33,6 +33,10 @@ def leave_bills(folder: Path, workspaces: list[str]) -> None:
         os.utime(folder / f"{index}.json", (0, 0))
 
 
+def kept_in(folder: Path) -> list[int]:
+    return [json.loads(it.read_bytes())["amounts"]["tokens"] for it in folder.glob("*.json")]
+
+
 def idle_spool(folder: Path, monkeypatch: pytest.MonkeyPatch) -> _spool.Spool:
     monkeypatch.setattr(_spool, "_MAX_AT_ONCE", 0)
     return _spool.Spool(Unchecked(NINE, folder), Denials(), Resender(1), lambda _: None)
@@ -121,6 +125,20 @@ def test_a_file_stays_until_its_successor_is_synced(
     second = folder.write("2", first)
     until(lambda: not folder.has(first))
     assert synced == [((tmp_path / second).stat().st_ino, True), (tmp_path.stat().st_ino, True)]
+
+
+@pytest.mark.parametrize("used", [4, 0])
+def test_a_file_with_estimates_waits_for_no_sync(
+    used: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(SpoolFolder, "sync", lambda _: None)
+    client = Client(URLS, timeout=60, transport=Script(AWAY), unchecked=Unchecked(NINE, tmp_path))
+    with client.stream_reservation("w", NINE, unchecked_after=8) as hold:
+        hold.estimate({"tokens": 7})
+        client.close()
+        assert kept_in(tmp_path) == [7]
+        hold.set({"tokens": used})
+    assert kept_in(tmp_path) == ([used] if used else [])
 
 
 def test_a_new_runtime_without_the_folder_still_charges(

@@ -451,7 +451,7 @@ export class Scope implements Reservation {
     [this.#tally.covered, this.#isSpooled, this.#spooled] = [totals, true, undefined];
     const message = "the spool has the bill, and will settle it";
     this.settlement = { ...undecided("unknown", message), key: bill.key };
-    return spool.takeOver(this.#kept(totals), bill);
+    return spool.takeOver(this.#kept(totals), bill, this.#tally.isPledged);
   }
 
   #guard(totals: Amounts): ReturnType<typeof setTimeout> | undefined {
@@ -466,7 +466,8 @@ export class Scope implements Reservation {
 
   #keepRunning(totals: Amounts): boolean | Promise<boolean> {
     this.#spooled = totals;
-    return this.#fallback?.spool.keep({ ...this.#kept(totals), running: true }) ?? false;
+    const kept = { ...this.#kept(totals), running: true };
+    return this.#fallback?.spool.keep(kept, this.#tally.isPledged) ?? false;
   }
 
   #kept(amounts: Amounts): KeptBill {

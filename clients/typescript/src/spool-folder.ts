@@ -77,6 +77,18 @@ export class SpoolFolder {
     }
   }
 
+  /** For a file that must not outlast an exit. */
+  deleteNow(file?: string): void {
+    if (file) {
+      try {
+        this.#fs.unlinkSync(file);
+      } catch {
+        // Another process may have settled it.
+      }
+      this.#taken.delete(file);
+    }
+  }
+
   /** Says whether it was refused before. */
   refused(file: string): boolean {
     const isRepeat = this.#refusedAt.has(file);

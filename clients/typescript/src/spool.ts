@@ -56,8 +56,12 @@ export class Spool {
     resender.listener = (call, answer) => this.denials.heard(call, answer);
   }
 
-  /** In place of the scope's earlier bill. A folder has it when this returns. False if it failed. */
-  keep(bill: KeptBill, onceKept?: () => void): boolean | Promise<boolean> {
+  /**
+   * In place of the scope's earlier bill. A folder has it when this returns. False if it failed.
+   * If that bill had estimates, it may be the higher one, so its file waits for no sync.
+   */
+  keep(bill: KeptBill, mayFall: boolean, onceKept?: () => void): boolean | Promise<boolean> {
+    const earlier = this.#newest.get(bill.key);
     const text = JSON.stringify(bill);
     const kept = () => {
       onceKept?.();
@@ -68,9 +72,14 @@ export class Spool {
       return false;
     };
     try {
-      if (sumOf(bill.amounts) > 0 && this.#folder) {
-        this.#newest.set(bill.key, this.#folder.write(text, this.#newest.get(bill.key)));
-      } else if (sumOf(bill.amounts) > 0) {
+      if (sumOf(bill.amounts) === 0) {
+        this.drop(bill.key);
+      } else if (this.#folder) {
+        this.#newest.set(bill.key, this.#folder.write(text, earlier));
+        if (mayFall) {
+          this.#folder.deleteNow(earlier);
+        }
+      } else {
         const handed = this.#hand?.(text) as PromiseLike<unknown> | undefined;
         if (typeof handed?.then === "function") {
           return Promise.resolve(handed).then(kept, failed);
@@ -83,14 +92,14 @@ export class Spool {
   }
 
   drop(key: string): void {
-    this.#folder?.delete(this.#newest.get(key));
+    this.#folder?.deleteNow(this.#newest.get(key));
     this.#newest.delete(key);
   }
 
-  async takeOver(own: KeptBill, bill: Bill): Promise<void> {
+  async takeOver(own: KeptBill, bill: Bill, mayFall: boolean): Promise<void> {
     const due: Due = { text: JSON.stringify(own), own };
     unstored.set(due, { bill, spool: this });
-    const kept = this.keep(own, () => unstored.delete(due));
+    const kept = this.keep(own, mayFall, () => unstored.delete(due));
     due.file = this.#newest.get(own.key);
     this.#newest.delete(own.key);
     this.#add(due);

@@ -330,7 +330,7 @@ class Scope:
             # Work that goes on takes from the cap anew.
             spool.allowance.resize(self.key, totals)
             self.room.size = totals
-        spool.take_over(self._kept(totals), bill)
+        spool.take_over(self._kept(totals), bill, may_fall=self.tally.is_pledged)
         if any(totals.values()):
             self.log.lines[bill.key] = self.log.unanswered(bill)
         self.tally.covered, self.is_spooled, self._spooled = totals, True, None
@@ -346,8 +346,8 @@ class Scope:
                 self._keep_running(self.tally.for_spool())
 
     def _keep_running(self, totals: Amounts) -> bool:
-        self._spooled = totals
-        return bool(self._spool and self._spool.keep(replace(self._kept(totals), running=True)))
+        self._spooled, kept = totals, replace(self._kept(totals), running=True)
+        return bool(self._spool and self._spool.keep(kept, may_fall=self.tally.is_pledged))
 
     def _kept(self, totals: Amounts) -> KeptBill:
         began_at = self._reserve.body["first_sent_at"]

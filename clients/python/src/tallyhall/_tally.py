@@ -47,7 +47,7 @@ class Tally:
         # What a bill carries: the exact totals, and no less than an earlier bill did.
         self.totals: Amounts = self.exact
         self._adopted: Amounts = self.exact
-        self._has_estimated = self._is_pledged = self._hold_has_ended = False
+        self._has_estimated = self.is_pledged = self._hold_has_ended = False
         # Whether the hold must be released first, since its reports are above the bill.
         self.takes_back = False
         self.counts = self.has_ended = self.releases = False
@@ -113,22 +113,20 @@ class Tally:
 
     def pledge(self) -> bool:
         """The process may end, or a usage may come. From now on the open hold gets estimates."""
-        self._is_pledged = self._has_estimated and self._can_take_back()
-        return self._is_pledged
+        self.is_pledged = self._has_estimated and self._can_take_back()
+        return self.is_pledged
 
     def _can_take_back(self) -> bool:
         return self.covered is None and not (self.has_ended or self._hold_has_ended)
 
     def for_spool(self) -> Amounts:
-        return self.estimated() if self._is_pledged else self.totals
+        return self.estimated() if self.is_pledged else self.totals
 
     def for_report(self) -> Amounts:
         """A running report bills nothing while its hold is open, so it may carry more."""
         if not (self._has_estimated and self._can_take_back()):
             return self.totals
-        return (
-            self.estimated() if self._is_pledged else self._with(self.exact, self._least_of_calls)
-        )
+        return self.estimated() if self.is_pledged else self._with(self.exact, self._least_of_calls)
 
     def begin_report(self) -> Amounts:
         totals = self.for_report()

@@ -18,6 +18,7 @@ final class Fallback {
   volatile boolean unchecked;
   volatile boolean hasTakenOver;
   volatile boolean wasRefusedInDoubt;
+  volatile boolean keepsEstimates;
   private final Spool spool;
   private final Decide reserve;
   private Amounts safe = Amounts.NONE;
@@ -54,7 +55,8 @@ final class Fallback {
   /** Gives false if the spool did not take it. */
   synchronized CompletableFuture<Boolean> keep(Amounts totals) {
     spooled = totals;
-    return spool.keep(new KeptBill(reserve, totals, unchecked, /* running= */ true));
+    return spool.keep(
+        new KeptBill(reserve, totals, unchecked, /* running= */ true), keepsEstimates);
   }
 
   synchronized void heard(Decision decision) {
@@ -79,7 +81,7 @@ final class Fallback {
       spool.allowance.resize(reserve.key(), safe);
     }
     KeptBill kept = new KeptBill(reserve, safe, unchecked || releases, /* running= */ false);
-    return spool.takeOver(kept, new Bill(bill, reserve));
+    return spool.takeOver(kept, new Bill(bill, reserve), keepsEstimates);
   }
 
   private void madeSafe(Amounts totals) {

@@ -285,6 +285,8 @@ final class HoldKeeper {
   synchronized CompletableFuture<Void> makeLastBill() {
     if (!tally.pledge()) {
       return billNow();
+    } else if (fallback != null) {
+      fallback.keepsEstimates = true;
     }
     Amounts totals = tally.reporting(tally.forReport());
     if (isUnchecked() || pledgeHadNoAnswer) {

@@ -73,9 +73,12 @@ final class Spool {
     thread.execute(this::watch);
   }
 
-  /** In place of the scope's earlier bill. Gives false if the spool did not take it. */
-  CompletableFuture<Boolean> keep(KeptBill bill) {
-    return CompletableFuture.supplyAsync(() -> store(bill), thread);
+  /**
+   * In place of the scope's earlier bill. Gives false if the spool did not take it. If that bill
+   * had estimates, it may be the higher one, so its file waits for no sync.
+   */
+  CompletableFuture<Boolean> keep(KeptBill bill, boolean mayFall) {
+    return CompletableFuture.supplyAsync(() -> store(bill, mayFall), thread);
   }
 
   void drop(String key) {
@@ -83,10 +86,10 @@ final class Spool {
   }
 
   /** Ends when the bill is stored. */
-  CompletableFuture<Void> takeOver(KeptBill kept, Bill bill) {
+  CompletableFuture<Void> takeOver(KeptBill kept, Bill bill, boolean mayFall) {
     return CompletableFuture.runAsync(
         () -> {
-          boolean isStored = store(kept);
+          boolean isStored = store(kept, mayFall);
           Due due = new Due(kept.text(), newest.remove(kept.scope().key()), kept);
           if (!isStored) {
             unstored.put(due, bill);
@@ -109,16 +112,19 @@ final class Spool {
     return List.copyOf(unstored.values());
   }
 
-  private boolean store(KeptBill bill) {
-    if (bill.totals().isZero()) {
-      return true;
-    }
+  private boolean store(KeptBill bill, boolean mayFall) {
+    String key = bill.scope().key();
+    Path earlier = newest.get(key);
     try {
-      String key = bill.scope().key();
-      if (folder == null) {
+      if (bill.totals().isZero()) {
+        delete(newest.remove(key));
+      } else if (folder == null) {
         requireNonNull(settings.function()).accept(bill.text());
       } else {
-        newest.put(key, folder.write(bill.text(), newest.get(key)));
+        newest.put(key, folder.write(bill.text(), earlier));
+        if (mayFall) {
+          folder.delete(earlier);
+        }
       }
       return true;
     } catch (IOException | RuntimeException e) {

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.LogManager;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Unchecked work and spools, in what real nodes cannot be made to do on demand. */
 class SpoolTest {
@@ -92,6 +93,25 @@ class SpoolTest {
       assertThatThrownBy(() -> client.withStreamReservation(TERMS, hold -> 1))
           .isInstanceOf(RefusedException.class);
       work.complete(null);
+    }
+  }
+
+  @Test
+  void aFileWithEstimatesWaitsForNoSync(@TempDir Path folder) throws IOException {
+    try (var node = new ScriptedNode(r -> AWAY);
+        var client =
+            new TallyhallClient(
+                node.settings().withUnchecked(Unchecked.keptIn(folder, tokens(9))))) {
+      client.withStreamReservation(
+          TERMS,
+          hold -> {
+            hold.estimate(tokens(7));
+            for (int i = 0; i < 20; i++) {
+              hold.keeper.makeLastBill().join();
+              assertThat(folder.toFile().list()).hasSize(1);
+            }
+            return null;
+          });
     }
   }
 
