@@ -2712,7 +2712,7 @@ components:
     BackupOpened:
       type: object
       additionalProperties: false
-      required: [status, bounds, time_ms, next_since_ms, scans, lost_keys, merged_at, restored_at_ms]
+      required: [status, bounds, time_ms, next_since_ms, scans, lost_keys, merged_at, restored_at_ms, without_holds]
       properties:
         status: { enum: [ok] }
         bounds: { $ref: "#/components/schemas/RawBounds" }
@@ -2722,6 +2722,7 @@ components:
         lost_keys: { type: boolean }
         merged_at: { $ref: "#/components/schemas/Long" }
         restored_at_ms: { $ref: "#/components/schemas/Long" }
+        without_holds: { type: boolean }
     BackupPage:
       type: object
       additionalProperties: false
