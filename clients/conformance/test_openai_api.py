@@ -56,6 +56,14 @@ def chat(sdk: openai.OpenAI, index: int) -> str | None:
     return "".join(choice.delta.content or "" for chunk in chunks for choice in chunk.choices)
 
 
+def refuses_too_long_a_reply(sdk: openai.OpenAI) -> bool:
+    """It is beyond the unchecked cap too, so it may not run even if the cluster is slow."""
+    with pytest.raises(openai.APIStatusError) as refused:
+        sdk.chat.completions.create(model="large", messages=MESSAGES, n=128, max_tokens=64_000)
+    assert refused.value.status_code in (429, 503)
+    return refused.value.status_code == 429
+
+
 def test_it_has_under_100_lines_of_code() -> None:
     lines = [line.strip() for line in (EXAMPLE / "api.js").read_text().splitlines()]
     assert sum(bool(line) and not line.startswith("//") for line in lines) < 100
@@ -95,10 +103,7 @@ def test_it_serves_through_an_outage_and_bills_once(tmp_path: Path) -> None:
             assert is_refused(sdk.with_options(api_key=f"{sdk.api_key}x"), 401)
             with pytest.raises(openai.BadRequestError, match="has no prices"):
                 sdk.chat.completions.create(model="other", messages=MESSAGES)
-            with pytest.raises(openai.RateLimitError):
-                sdk.chat.completions.create(
-                    model="large", messages=MESSAGES, n=128, max_tokens=16_000
-                )
+            eventually(lambda: refuses_too_long_a_reply(customer("greedy")))
             assert seller("credit", org="new", micros=7, payment="pay_1")["status"] == "granted"
             serve(10)
             eventually(lambda: money() == (10 * COST, 0))
