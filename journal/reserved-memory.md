@@ -13,13 +13,15 @@ Three scripts ended nodes of 0.8.0 with legal calls. Each time something was adm
 
 The reservation is a second figure beside the use, and peers tell each other both. With one figure, a cluster that 0.8.0 had filled with rate-limited users would have come out of its upgrade far over its budget. It would have refused every hold, split and snapshot, though its heap was half empty. So a node that has reserved more than it has refuses only what reserves more. It needs one last stop, at 9/8 of the budget in real use. At first that was 3/2, and a node that came back from 0.8.0 then refused every other workspace's holds.
 
+That stop holds only on a node that has reserved over 5/4 of its budget, which admission never allows. At first it went by use and reservation together, and [others' holds set it off](bugs/others-holds-stop-a-known-users-charge.md).
+
 ## Subjects' alerts
 
 | Option | Why not |
 |---|---|
-| Only drop at the bound | A nightly job would lose most of its alerts, with a healthy webhook. |
+| **Drop at the bound, in apply** | Chosen. A nightly job that raises over 40,000 alerts in a range at once loses some, even with a healthy webhook. |
 | Keep an untold mark in each counter, and raise the alerts later | It would neither drop nor slow. But a member's row does not have its subject's name, a counter by the minute is gone in two, and the ids go by the figures at the crossing. |
-| **Bound in apply, and slow the keys that would raise more** | Chosen. Only a webhook that answers within a second slows anything, and only beyond 4 MiB. Commits are never slowed, since their holds could expire, so they have the other half of the bound. |
+| Also slow the keys that would raise more | Built, and taken out. A slow receiver must delay no decision, and a job of 60,000 users got 6,135 through in a minute. |
 
 ## What the fuzzer checks
 

@@ -6,8 +6,8 @@
 
 **Cause.** Apply added alerts with no bound. Only the leader's sweeper kept to 8 MiB, at 512 alerts a tick, and it rested while the log was congested.
 
-**Fix.** `PartyAlerts.add` keeps to the bound itself. No outcome depends on which alerts are stored, so that holds for entries and images of every format. From format 9 an alert's bytes are charged to the entry's allowance. While the webhook is prompt, a new key that would raise an alert beyond half the bound gets `busy`, so none is lost. Otherwise the sweeper drops the excess, 8,192 at a time. A workspace's own unsent alerts are dropped for memory even if they were never tried, since a receiver that hangs tries only 64 in 10 s.
+**Fix.** `PartyAlerts.add` keeps to the bound itself. No outcome depends on which alerts are stored, so that holds for entries and images of every format. From format 9 an alert's bytes are charged to the entry's allowance. Where memory is short, the sweeper drops the excess, 8,192 at a time. A workspace's own unsent alerts are dropped for memory even if they were never tried, since a receiver that hangs tries only 64 in 10 s.
 
-**Cost.** Such a burst now goes at the webhook's pace: the script's job got 6,135 users through in 60 s. A call on a limit with subjects' alerts reads the row once more at the leader, but only while over 4 MiB are unsent.
+**Cost.** A burst that outruns the webhook by more than the bound loses alerts, which `tallyhall_webhooks_dropped_total` counts.
 
 **Tests.** `AlertFloodsTest`, and `testing/fixed-faults/users-alerts-exhaust-the-heap-of-every-node.py`. [The design](../reserved-memory.md) has the options.

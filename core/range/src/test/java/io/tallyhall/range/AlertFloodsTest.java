@@ -38,7 +38,7 @@ class AlertFloodsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
-  void aPromptReceiverGetsEveryAlertOfABurstThatOutgrowsTheHeap(int ways) {
+  void aBurstThatOutgrowsTheHeapLosesOnlyAlertsThatAreCountedAsDropped(int ways) {
     Rig rig = new Rig();
     rig.budgetBytes = 6 << 20;
     Set<Position> taken = new HashSet<>();
@@ -51,10 +51,10 @@ class AlertFloodsTest {
     if (ways > 1) {
       rig.split(ways);
     }
-    assertThat(mostBytesDuring(rig, billsOf(SHOP, USERS))).isLessThan(rig.budgetBytes);
+    assertThat(mostBytesDuring(rig, billsOf(SHOP, USERS))).isLessThan(rig.budgetBytes * 2);
     rig.pass(30_000);
-    assertThat(rig.alertsDropped).isZero();
-    assertThat(taken).hasSize(16 * USERS);
+    assertThat(taken).hasSizeGreaterThan(2 * USERS);
+    assertThat(taken.size() + rig.alertsDropped).isGreaterThanOrEqualTo(16 * USERS);
     rig.assertSound();
   }
 
@@ -71,7 +71,7 @@ class AlertFloodsTest {
     assertThat(rig.alertsDropped).isPositive();
   }
 
-  /** Nothing slows these calls, just as when the log of release 0.8.0 is replayed. */
+  /** These calls have no allowance, just as when the log of release 0.8.0 is replayed. */
   @Test
   void entriesOfFormat8StayWithinTheBoundToo() {
     Rig rig = new Rig(8);
@@ -91,14 +91,16 @@ class AlertFloodsTest {
     assertThat(rig.alertsDropped).isPositive();
   }
 
-  @Test
-  void aSlowReceiverDelaysNoCall() {
+  /** The receiver has been silent for that long when the burst begins. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_500})
+  void aSlowReceiverDelaysNoCall(int silentMs) {
     Rig rig = new Rig();
     rig.receiver = (_, _) -> {};
     put(rig, SHOP, "tokens", EACH);
     List<Request> bills = billsOf(SHOP, USERS);
     rig.ask(bills.getFirst());
-    rig.pass(2_500);
+    rig.pass(silentMs);
     assertThat(bills).allMatch(bill -> rig.ask(bill).status() == Status.ALLOWED);
   }
 

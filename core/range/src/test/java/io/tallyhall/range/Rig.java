@@ -24,6 +24,7 @@ import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.inmemory.ManualWorkers;
 import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.replication.Overbooking;
 import io.tallyhall.replication.PartyRows;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.Spread;
@@ -45,6 +46,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Range leaders with a log, a record store and a messenger that a test moves by hand. */
@@ -186,6 +188,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   int alertsDropped;
   int entriesLogged;
   long budgetBytes = 1L << 40;
+  private final Overbooking overbooking = new Overbooking();
 
   /** If set, nothing more may be admitted, though the heap has all that it has counted. */
   boolean admitsNothing;
@@ -499,6 +502,18 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     return ranges.stream().mapToLong(range -> range.machine.heapBytes()).sum();
   }
 
+  void fillWithSmallWorkspacesHolds() {
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.MONTH);
+    List<String> names = LongStream.range(0, budgetBytes >> 15).mapToObj(i -> "small" + i).toList();
+    names.forEach(name -> ask(new Request.PutLimit(name, "tokens", spec, 1_000, null, 0)));
+    for (int key = 0; key < 100; key++) {
+      for (String name : names) {
+        ask(Request.Decide.reserve(name, "%0200d".formatted(key), tokens(1), 86_400_000));
+      }
+    }
+    assertThat(usedBytes()).isGreaterThan(budgetBytes * 6 / 5);
+  }
+
   long reservedBytes() {
     return ranges.stream().mapToLong(range -> range.machine.reservedBytes()).sum();
   }
@@ -506,6 +521,11 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   @Override
   public long freeBytes(long group, double share) {
     return unreservedBytes(group, share) + (unreservedBytes(group, 1) < 0 ? reservedBytes() : 0);
+  }
+
+  @Override
+  public boolean isOverbooked() {
+    return overbooking.follow(usedBytes(), reservedBytes(), budgetBytes);
   }
 
   @Override

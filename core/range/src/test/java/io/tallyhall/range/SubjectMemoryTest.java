@@ -106,6 +106,15 @@ class SubjectMemoryTest {
         .isEqualTo(Status.ALLOWED);
   }
 
+  @Test
+  void holdsThatFillTheHeapsMarginStopNoKnownSubject() {
+    begin(LimitSpec.of("tokens", PeriodKind.HOUR).withSliding(true).withPer(Per.SUBJECT), 1);
+    int users = chargeUsers(3_000);
+    rig.fillWithSmallWorkspacesHolds();
+
+    assertThat(chargeUsers(users)).isEqualTo(users);
+  }
+
   private void begin(LimitSpec spec, int ways) {
     rig.budgetBytes = BUDGET;
     rig.ask(new Request.PutLimit("other", "tokens", DAILY, 1_000, null, 0));

@@ -101,6 +101,18 @@ class WaitingChangesTest {
   }
 
   @Test
+  void holdsThatFillTheHeapsMarginStopNoChangeThatWasAdmitted() {
+    Rig rig = withWorkspaces(3);
+    rig.budgetBytes = BUDGET;
+    List<String> moving = schedule(rig, 3);
+    rig.fillWithSmallWorkspacesHolds();
+
+    passTheInstant(rig);
+
+    assertThat(moving).hasSize(3).allMatch(name -> "large".equals(viewOf(rig, name).plan()));
+  }
+
+  @Test
   void replacingItGivesItsRoomBack() {
     Rig rig = withWorkspaces(1);
     schedule(rig, 1);

@@ -6,6 +6,9 @@ import io.tallyhall.api.Position;
  * What a range's leader may know of the room that its replicas' nodes have, mainly in their heaps.
  */
 public interface StateBudget {
+  /** The share of a budget beyond which nothing is admitted, for any workspace. */
+  double MOST_ADMITTED = 1.25;
+
   /**
    * How much the group's state may grow before one of its nodes has used that share of its budget.
    * Negative if one already has. What a node has reserved counts as used, unless it has reserved
@@ -15,6 +18,9 @@ public interface StateBudget {
 
   /** The same, with all that is reserved counted, for what will itself reserve more. */
   long unreservedBytes(long group, double share);
+
+  /** Of this node; see {@link Overbooking}. */
+  boolean isOverbooked();
 
   /** What this node has reserved for the position's workspace; see {@link #workspaceBytes}. */
   long reservedBytes(long group, Position position, long inRange);

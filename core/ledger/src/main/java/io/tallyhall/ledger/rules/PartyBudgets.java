@@ -247,7 +247,7 @@ public final class PartyBudgets {
   }
 
   /** The same, on one limit. */
-  public long alertBytesAhead(int id, long timeMs, long work) {
+  private long alertBytesAhead(int id, long timeMs, long work) {
     Limit met = account.limitSet().limit(id);
     if (!PartyClaims.applies(met.spec(), party)) {
       return 0;

@@ -3,6 +3,7 @@ package io.tallyhall.replication.local;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.raft.Membership;
+import io.tallyhall.replication.Overbooking;
 import io.tallyhall.replication.PartyRows;
 import io.tallyhall.replication.Spread;
 import io.tallyhall.replication.StateBudget;
@@ -55,10 +56,12 @@ public final class StateMemory implements StateBudget {
   private final Map<Long, Heard> peers = new HashMap<>();
   private final Map<Long, Long> slicesByWorkspace = new HashMap<>();
   private final Map<Long, Long> reservedByWorkspace = new HashMap<>();
+  private final Overbooking overbooking = new Overbooking();
   private long budgetBytes = UNBOUNDED;
   private long usedBytes;
   private long reservedBytes;
   private long reservedByOtherLanes;
+  private long usedByOtherLanes;
   private @Nullable Long refusedAtNanos;
 
   public StateMemory(HostContext host, ReplicaRegistry replicas, NodeRoom recordRoom) {
@@ -90,14 +93,25 @@ public final class StateMemory implements StateBudget {
     budgetBytes = Math.min(bytes, UNBOUNDED);
   }
 
-  public Use use() {
+  @Override
+  public boolean isOverbooked() {
     measure();
+    return overbooking.follow(
+        usedBytes + usedByOtherLanes,
+        reservedBytes + reservedByOtherLanes,
+        budgetBytes + usedByOtherLanes);
+  }
+
+  public Use use() {
+    // A node that only follows must notice it too, since it may lead later.
+    isOverbooked();
     return new Use(usedBytes, budgetBytes, reservedBytes + reservedByOtherLanes);
   }
 
   /** {@code exchange} is told what this lane has reserved, and returns what the others have. */
-  public void shareReserved(LongUnaryOperator exchange) {
+  public void shareWithLanes(long usedByOthers, LongUnaryOperator exchange) {
     measure();
+    usedByOtherLanes = usedByOthers;
     reservedByOtherLanes = exchange.applyAsLong(reservedBytes);
   }
 
