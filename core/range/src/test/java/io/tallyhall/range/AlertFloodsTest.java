@@ -51,7 +51,7 @@ class AlertFloodsTest {
     if (ways > 1) {
       rig.split(ways);
     }
-    assertThat(mostBytesDuring(rig, billsOf(SHOP, USERS))).isLessThan(rig.budgetBytes * 2);
+    assertThat(mostBytesDuring(rig, billsOf(SHOP, USERS))).isLessThan(rig.budgetBytes);
     rig.pass(30_000);
     assertThat(taken).hasSizeGreaterThan(2 * USERS);
     assertThat(taken.size() + rig.alertsDropped).isGreaterThanOrEqualTo(16 * USERS);
@@ -69,6 +69,23 @@ class AlertFloodsTest {
     }
     assertThat(mostBytesDuring(rig, bills)).isLessThan(rig.budgetBytes * 2);
     assertThat(rig.alertsDropped).isPositive();
+  }
+
+  @Test
+  void alertsThatAPromptReceiverHasYetToTakeStopNoSignUp() {
+    Rig rig = new Rig();
+    rig.budgetBytes = 6 << 20;
+    rig.receiver = (_, _) -> {};
+    List<Request> bills = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      put(rig, "w" + i, "tokens", EACH);
+      bills.addAll(billsOf("w" + i, 80));
+    }
+    bills.forEach(rig::ask);
+    rig.passWithoutRest(300);
+
+    assertThat(rig.ask(new Request.PutLimit("new", "tokens", EACH, 1, null, 0)).status())
+        .isEqualTo(Status.OK);
   }
 
   /** These calls have no allowance, just as when the log of release 0.8.0 is replayed. */

@@ -10,10 +10,10 @@ record PartyAlertRoom(LeaderTerm term) {
 
   /** What is beyond this is dropped. */
   long keptBytes() {
-    long marginBytes = term.node().memory().marginForAlerts(term);
     if (term.node().alerts().isPrompt()) {
-      return Math.max(LEAST_BYTES, 2 * marginBytes);
+      return Math.max(LEAST_BYTES, term.node().memory().roomForPromptAlerts(term));
     }
+    long marginBytes = term.node().memory().marginForAlerts(term);
     return term.node().memory().hasRoomForAlerts(term)
         ? marginBytes
         : Math.min(LEAST_BYTES, marginBytes);
@@ -21,10 +21,9 @@ record PartyAlertRoom(LeaderTerm term) {
 
   /** The sweep after a change waits for a prompt receiver, and leaves most of the room to calls. */
   boolean hasRoomForASweep(Account account) {
-    long marginBytes = term.node().memory().marginForAlerts(term);
     return term.ledger().partyAlerts().bytesOf(account.slot())
         <= (term.node().alerts().isPrompt()
-            ? Math.min(PartyAlerts.MOST_BYTES / 4, marginBytes / 2)
-            : marginBytes);
+            ? Math.min(PartyAlerts.MOST_BYTES, keptBytes()) / 4
+            : term.node().memory().marginForAlerts(term));
   }
 }
