@@ -10,6 +10,9 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
@@ -113,6 +116,20 @@ class SubjectMemoryTest {
     rig.fillWithSmallWorkspacesHolds();
 
     assertThat(chargeUsers(users)).isEqualTo(users);
+  }
+
+  @Test
+  void aNewLimitMustFitBesideThoseOfAChangeThatWaits() {
+    LimitSpec sliding =
+        LimitSpec.of("tokens", PeriodKind.HOUR).withSliding(true).withPer(Per.SUBJECT);
+    begin(DAILY.withPer(Per.SUBJECT), 1);
+    chargeUsers(500);
+    Plan plan = Plan.of("rated", new PlanLimit("rate", sliding, 100));
+    decided(rig, PlanChange.put(plan, false, 0));
+    assertThat(decided(rig, WaitingChangesTest.move(SHOP, plan, rig.millis() + DAY_MS)).status())
+        .isEqualTo(Status.OK);
+
+    assertThat(put("own", sliding).toString()).contains("BUSY", "memory");
   }
 
   private void begin(LimitSpec spec, int ways) {

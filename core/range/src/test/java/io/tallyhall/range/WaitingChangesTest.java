@@ -169,7 +169,7 @@ class WaitingChangesTest {
     rig.zones = Zones.UTC_ONLY;
   }
 
-  private static Request move(String workspace, Plan plan, @Nullable Long fromMs) {
+  static Request move(String workspace, Plan plan, @Nullable Long fromMs) {
     var put = new WorkspaceChange.Put(WorkspaceEdit.NONE.onPlan(plan.name()), fromMs);
     return new WorkspaceChange(workspace, put, ChangeTerms.of(0));
   }

@@ -164,13 +164,15 @@ public record Transition(
 
   /** The live limits once it is made. */
   public List<PlanLimit> limitsAfter() {
+    return appliedTo(before.live().stream().map(Limit::terms).toList());
+  }
+
+  /** What its puts and deletions make of those limits. */
+  public List<PlanLimit> appliedTo(List<PlanLimit> limits) {
     Set<String> gone = new HashSet<>(deletes);
     puts.forEach(put -> gone.add(put.name()));
     List<PlanLimit> after = new ArrayList<>(puts);
-    before.live().stream()
-        .filter(it -> !gone.contains(it.name()))
-        .map(Limit::terms)
-        .forEach(after::add);
+    limits.stream().filter(it -> !gone.contains(it.name())).forEach(after::add);
     return after;
   }
 

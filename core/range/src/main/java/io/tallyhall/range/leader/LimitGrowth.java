@@ -21,12 +21,12 @@ record LimitGrowth(
     Transition later = Transition.ofWaiting(change.before(), change.settings());
     List<PlanLimit> added = new ArrayList<>(change.comingLimits());
     added.addAll(later.comingLimits());
-    RowSizes rows = RowSizes.of(change.limitsAfter());
+    List<PlanLimit> after = change.limitsAfter();
     return new LimitGrowth(
         added,
         Footprint.waitingLimits(change.before()),
         RowSizes.of(change.before()),
-        later.puts().isEmpty() ? rows : rows.orMore(RowSizes.of(later.limitsAfter())));
+        RowSizes.of(after).orMore(RowSizes.of(later.appliedTo(after))));
   }
 
   boolean isNone() {
