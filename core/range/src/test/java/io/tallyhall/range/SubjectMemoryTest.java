@@ -17,6 +17,8 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.SubjectKey;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,6 +132,23 @@ class SubjectMemoryTest {
         .isEqualTo(Status.OK);
 
     assertThat(put("own", sliding).toString()).contains("BUSY", "memory");
+  }
+
+  @Test
+  void theUpgradeLengthensNoRowOfAMemberWithoutAlerts() {
+    Rig old = new Rig(8);
+    old.ask(new Request.PutLimit(SHOP, "tokens", DAILY.withPer(Per.MEMBER), 100, null, 0));
+    List<Party> members =
+        IntStream.range(0, 500).mapToObj(i -> Party.of("s".repeat(250), "m" + i)).toList();
+    members.forEach(it -> decided(old, Decide.charge(SHOP, "k" + keys++, tokens(1)).by(it)));
+    long before = old.usedBytes();
+    old.clusterFormat = 9;
+    old.pass(2_000);
+
+    assertThat(members)
+        .map(it -> decided(old, Decide.charge(SHOP, "k" + keys++, tokens(1)).by(it)).status())
+        .containsOnly(Status.ALLOWED);
+    assertThat(old.usedBytes()).isLessThan(before * 11 / 10);
   }
 
   private void begin(LimitSpec spec, int ways) {

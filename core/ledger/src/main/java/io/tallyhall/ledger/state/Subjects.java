@@ -104,7 +104,9 @@ public final class Subjects extends TablePart<Subjects> {
   public SubjectRow of(Account account, Party party, Per level) {
     ByteReader value = table.get(SubjectRow.positionOf(account, party, level));
     SubjectRow stored =
-        value == null ? null : SubjectRow.read(value, SubjectRow.nameOf(party, level));
+        value == null
+            ? null
+            : SubjectRow.read(value, SubjectRow.nameOf(party, level), account.limitSet());
     if (stored == null || !stored.isReadableBy(account.limitSet())) {
       return SubjectRow.empty(account.slot().workspace(), account.rank(), party, level);
     }

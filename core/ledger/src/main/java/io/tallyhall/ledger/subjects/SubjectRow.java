@@ -725,22 +725,30 @@ public final class SubjectRow {
   }
 
   public static SubjectRow read(ByteReader in) {
-    return read(in, null);
+    return read(in, null, LimitSet.EMPTY);
   }
 
-  /** A name that the caller knows saves a copy, and names a row that was stored without one. */
-  public static SubjectRow read(ByteReader in, byte @Nullable [] knownName) {
+  /**
+   * A name that the caller knows saves a copy, and names a row that was stored without one. Such a
+   * row was admitted without its subject's name, so it takes that only if alerts need it.
+   */
+  public static SubjectRow read(ByteReader in, byte @Nullable [] knownName, LimitSet limitSet) {
     int remaining = in.remaining();
     Position position = Position.read(in);
     int head = in.upTo(Math.min(remaining, SegmentedTable.MAX_VALUE_BYTES) << FLAG_BITS);
     int rank = (head & HAS_RANK) == 0 ? 0 : in.upTo(Integer.MAX_VALUE);
     byte[] name = knownName;
+    int storedLength = 0;
     if (name == null) {
       name = in.bytes();
     } else {
-      in.skipBytes();
+      storedLength = in.count();
+      in.skip(storedLength);
     }
     SubjectRow row = new SubjectRow(position, rank, name, head >> FLAG_BITS);
+    if (knownName != null && storedLength < knownName.length && !limitSet.alertsMembers()) {
+      row.forgetMembersSubject();
+    }
     for (int left = head >> FLAG_BITS; left > 0; left--) {
       row.counters.add(Counter.read(in));
     }
