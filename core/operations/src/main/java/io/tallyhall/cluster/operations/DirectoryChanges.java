@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,28 +78,41 @@ public final class DirectoryChanges {
   /** Runs {@code then} once the settings have what the split asks for. */
   void noteSplit(
       AdminRequest.Split split, AdminCaller caller, Consumer<AdminReply> reply, Runnable then) {
-    pin(
-        split,
-        caller,
-        reply,
-        () -> spread(split, caller, reply, () -> keepCuts(split, caller, then)));
+    Runnable rest =
+        split.ways() > 1
+            ? () -> spread(split, caller, reply, () -> keepCuts(split, caller, _ -> then.run()))
+            : () -> keepCuts(split, caller, noted -> endSpread(split, noted, caller, reply, then));
+    pin(split, caller, reply, rest);
   }
 
-  /** One way ends an earlier spread too, which this node may not have heard of. */
   private void spread(
       AdminRequest.Split split, AdminCaller caller, Consumer<AdminReply> reply, Runnable then) {
-    Position home = Position.home(split.workspace());
-    Integer servers = split.servers();
-    if (split.ways() > 1 && servers == null) {
+    if (split.servers() == null) {
       then.run();
     } else {
-      String value = split.ways() > 1 ? String.valueOf(servers) : null;
-      change(
-          new DirectoryCommand.SetSetting(SharedSettingsCache.serversKey(home), value),
-          caller,
-          reply,
-          then);
+      change(serversOf(split, String.valueOf(split.servers())), caller, reply, then);
     }
+  }
+
+  /** Only a change that the directory has just taken shows that this node knows of any spread. */
+  private void endSpread(
+      AdminRequest.Split split,
+      boolean afterAChange,
+      AdminCaller caller,
+      Consumer<AdminReply> reply,
+      Runnable then) {
+    if (afterAChange
+        && sharedSettings.isUpToDate()
+        && sharedSettings.serversOf(Position.home(split.workspace())) == 0) {
+      then.run();
+    } else {
+      change(serversOf(split, null), caller, reply, then);
+    }
+  }
+
+  private static DirectoryCommand serversOf(AdminRequest.Split split, @Nullable String value) {
+    return new DirectoryCommand.SetSetting(
+        SharedSettingsCache.serversKey(Position.home(split.workspace())), value);
   }
 
   private void pin(
@@ -118,20 +132,22 @@ public final class DirectoryChanges {
 
   /**
    * Notes that no merge may undo the split, or with one way that any may. A split needs no
-   * directory, so {@code then} runs soon even if that is down.
+   * directory, so {@code then} runs soon even if that is down, and is told if the note was made.
    */
-  private void keepCuts(AdminRequest.Split split, AdminCaller caller, Runnable then) {
-    Queue<Runnable> waiting = new ArrayDeque<>(List.of(then));
-    Runnable goOn =
-        () -> Optional.ofNullable(waiting.poll()).ifPresent(task -> timers.after(0, task));
-    timers.after(directory.stretch(KEEP_PATIENCE_MILLIS), goOn);
+  private void keepCuts(AdminRequest.Split split, AdminCaller caller, Consumer<Boolean> then) {
+    Queue<Consumer<Boolean>> waiting = new ArrayDeque<>(List.of(then));
+    Consumer<Boolean> goOn =
+        noted ->
+            Optional.ofNullable(waiting.poll())
+                .ifPresent(task -> timers.after(0, () -> task.accept(noted)));
+    timers.after(directory.stretch(KEEP_PATIENCE_MILLIS), () -> goOn.accept(false));
     Consumer<Object> failed =
         why -> {
           LOG.warn(
               "Cannot note whether the ranges of {} may merge, so repeat the split: {}",
               split.workspace(),
               why);
-          goOn.run();
+          goOn.accept(false);
         };
     String key = SharedSettingsCache.keptKey(Position.home(split.workspace()));
     Map<String, String> known = sharedSettings.current().values();
@@ -142,7 +158,7 @@ public final class DirectoryChanges {
           new DirectoryCommand.SetSetting(key, split.ways() > 1 ? split.workspace() : null),
           caller,
           failed::accept,
-          goOn);
+          () -> goOn.accept(true));
     }
   }
 
