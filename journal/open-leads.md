@@ -3,6 +3,41 @@
 Models found these by reading the code, the manual and this journal, mostly at 0.6.0, or saw them once and did not trace them. None has been reproduced on this release or ruled out, and none has a test.
 The bugs that are certain are in the [known issues](../README.md#known-issues). When you settle a lead, move it there or delete it.
 
+## Left open by the work on 0.9.0
+
+Models saw these, or found them by reading, while they fixed other bugs. None has a test yet.
+
+### Bills and answers
+
+- A final row's `credit_left` or `credit_expired` can be off beside a hold that outlasts a whole later period, an expiry in an unreadable period, or refunded room before a replacement. ([story](what-paid.md))
+- A hold does not grow after a whole workspace's soft limit has turned hard.
+- A denied charge in a split workspace can name the subject's limit although the workspace's resets later.
+- A purge may forget keys too soon if a slice is away for over two days.
+- By reading, a PUT of an override that is resent after the retention applies again.
+- `POST /v1/admin/tokens` takes one secret under two names, so revoking one name leaves it working.
+- After a restore that lost keys, `feed --into` sets aside rows that still count.
+- A restore makes a scheduled change that the old cluster refused.
+- After more than eight changes of one limit since a backup, a restore can give a subject's later thresholds other ids.
+- Seeds 2281 and 3169 of `AlertsAgainstReferenceTest` send one threshold more than the reference, each with a hold on a replaced limit.
+- A period that ends without work in an outage sends no `low_balance`, and a split workspace's late one may count holds that ended just after the period.
+
+### Memory and waiting
+
+- A node that 0.8.0 filled past its budget needs a larger heap to replay its log.
+- The first change under a new leader of home can go by that node's heap, although another node has less.
+- Spent credits whose expiries all differ stay in a lifetime limit's wallet until they expire, so very distant ones still fill it.
+- A recount is not charged to its entry's allowance (seed 1150 of the fuzzer).
+- `status` can advise a `vouch` that is then refused, because it would undo a split.
+- Placement misses the bounds of two of its tests narrowly in some runs. ([story](bugs/split-into-one-keeps-servers.md))
+- No range merges on a node that is kept from running, so the upgrade's check fails on a very crowded machine.
+- Three seeds of the simulation are not traced. ([seeds](seeds-of-0.9.md))
+
+### The console and the command line
+
+- The console can overwrite a resize that races its own, lists only 100 holds, cuts off its tallest bar, overflows a narrow screen, and ranks by one meter only.
+- `TallyhallRefusing` does not page for lasting `moving` of 1 to 50%, though its summary says "over 1%".
+- `workspace set --from DATE` asks for a time if any limit has an anchor after midnight, even a limit per minute.
+
 ## Possible losses and wrong answers
 
 ### Old disks and copied folders
@@ -20,7 +55,6 @@ The bugs that are certain are in the [known issues](../README.md#known-issues). 
 
 - By reading, a `threshold` that an expiry of credit reaches in an outage is not sent if a hold of an earlier period then hands back enough credit. ([story](alerts.md#changes-that-apply-late))
 - Three conversions of amounts near 2^53 from 0.6.0 showed odd figures, which nobody traced.
-- By reading, `Retry-After` takes a hold's expiry to free even the room of its reported work, so it can be early. It is always 5 for a subject's hold.
 - In seed 105826 of `21438b6c`, the nodes' zone tables differed by seconds. After 60 idle hours, a limit with alerts opened an empty past period that began 1 s after the end of the one before. That one seems to have been dropped by then.
 - In seed 73004658, a limit with rollover read 1,635 where the audit expected 1,567. The audit seems to be wrong. ([story](seeds-of-0.6.md#the-hunt-on-the-last-builds))
 - A benchmark beside 630 million keys counted answers that it did not expect, and did not say which. ([story](records-at-size.md))
