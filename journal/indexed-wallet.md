@@ -19,7 +19,7 @@ An index by payer was the first idea. A freed promotion would have had to skip e
 
 **From format 9.**
 
-- `SpentGrants` sums up a lifetime limit's spent grants beyond the last 1,000, once their spans are folded. A raise gives the sum back, so no amount is lost. Forgetting them had been tried, and gave back less.
+- `SpentGrants` sums up a lifetime limit's spent credits beyond the last 1,000, once their spans are folded. It summed plain grants too at first, but a resend of one then counted twice. A raise gives the sum back, so no amount is lost. Forgetting them had been tried, and gave back less.
 - A fold still visits everything. So the leader logs one only after a large wallet has grown by a sixteenth, or when a grant finds no memory.
 - A key's call is charged to the allowance by the spans that have holds, and not by all grants.
 

@@ -264,15 +264,30 @@ class BoundedEntriesTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLifetimeLimitIsToppedUpForEverAndARaiseStillGivesAllBack(boolean plain) {
+  @Test
+  void aLifetimeLimitNeverTakesAPlainGrantTwice() {
+    Rig rig = new Rig();
+    rig.ask(put(LIFETIME, 0));
+    for (int i = 0; i < 2_000; i++) {
+      rig.ask(new Request.Grant(SHOP, "tokens", "g" + i, 100, null));
+      assertThat(rig.charge("k" + i, 100).status()).isEqualTo(Status.ALLOWED);
+      if (i % 100 == 0) {
+        rig.skipTo(rig.millis() + DAY_MS);
+      }
+    }
+    rig.ask(new Request.Grant(SHOP, "tokens", "g0", 100, null));
+    assertThat(rig.usage().remaining()).isZero();
+    rig.assertSound();
+  }
+
+  @Test
+  void aLifetimeLimitIsToppedUpForEverAndARaiseStillGivesAllBack() {
     Rig rig = new Rig();
     rig.ask(put(LIFETIME, 0));
     int topUps = 12_000;
     long most = 0;
     for (int i = 0; i < topUps; i++) {
-      Request grant = new Request.Grant(SHOP, "tokens", "g" + i, 100, plain ? null : Answer.NEVER);
+      Request grant = new Request.Grant(SHOP, "tokens", "g" + i, 100, Answer.NEVER);
       assertThat(rig.ask(grant).status()).isEqualTo(Status.GRANTED);
       assertThat(rig.charge("k" + i, 100).status()).isEqualTo(Status.ALLOWED);
       most = Math.max(most, home(rig).footprint().grants());

@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Sums up the oldest grants that a lifetime limit has spent, which no period's end would drop. A
- * raise gives such a sum back as one grant with no key. From cluster format 9.
+ * Sums up the oldest credits that a lifetime limit has spent, which no period's end would drop. A
+ * raise gives such a sum back as one grant with no key. A plain grant stays, since its key must last
+ * as long as its period. From cluster format 9.
  */
 record SpentGrants(WalletState state, Span folded) {
-  private record Terms(Source.Kind kind, long expiresAtMs, long family) {}
+  private record Terms(Source.Kind kind, long expiresAtMs) {}
 
   void sumUp() {
     if (folded.period.key.periodEndMs() != Answer.NEVER) {
@@ -32,8 +33,7 @@ record SpentGrants(WalletState state, Span folded) {
     Map<Terms, List<Source>> alike = new LinkedHashMap<>();
     for (Source source : spent) {
       if (source.serial < keptFrom || !source.isAGrant()) {
-        var terms =
-            new Terms(source.kind, source.expiresAtMs, source.isCredit() ? 0 : source.family());
+        var terms = new Terms(source.kind, source.expiresAtMs);
         alike.computeIfAbsent(terms, _ -> new ArrayList<>()).add(source);
       }
     }
@@ -41,7 +41,7 @@ record SpentGrants(WalletState state, Span folded) {
   }
 
   private boolean isSpentHere(Source source) {
-    return (source.isBoughtCredit() || source.kind == Source.Kind.PLAIN_GRANT)
+    return source.isBoughtCredit()
         && source.isLive()
         && source.left() == 0
         && source.spans.size() == 1;
