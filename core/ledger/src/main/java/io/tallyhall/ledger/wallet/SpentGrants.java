@@ -10,8 +10,8 @@ import java.util.Map;
 
 /**
  * Sums up the oldest credits that a lifetime limit has spent, which no period's end would drop. A
- * raise gives such a sum back as one grant with no key. A plain grant stays, since its key must last
- * as long as its period. From cluster format 9.
+ * raise gives such a sum back as one grant with no key. A plain grant stays, since its key must
+ * last as long as its period. From cluster format 9.
  */
 record SpentGrants(WalletState state, Span folded) {
   private record Terms(Source.Kind kind, long expiresAtMs) {}
