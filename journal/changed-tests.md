@@ -907,3 +907,21 @@ A model that wrote none of these changes read each diff since 64a7a8c7d, and jud
 | `CircularWaitsTest`, `ReadinessTest` | They gained cases. The old ones moved into helpers with the same steps and draws. |
 | `RewoundHolderTest` | It is new, and was rewritten with its fix. The two faults that remain are expected to fail. |
 | `.ci/checks`, `clients/test`, `testing/models/run`, `planted-bugs/run` | As strict. The same steps run side by side, and a failure of any fails the whole. Error Prone runs on a copy, and never covered the tests. The three parts of the scenarios leave none out. |
+
+## On the way to 0.9.0
+
+Each verdict is that of a model that did not write the change, unless the row says otherwise.
+
+| Tests | Change | Verdict |
+|---|---|---|
+| `damaged-follow-ups-are-dropped-unnamed`, `withdrawals_kit`, `test_gate.py`, `GateTest` | A withdrawal that no cluster has decided now gets 500, and not 202. | As strict on the bill. |
+| `LogFollowerTest` | A gzip file that is cut short bills no line, and is named. | As strict. |
+| `LineItemsTest` | It demanded `too_old` only after a file had expired. | **Too loose**, and it let a bug through. A new case in `PurgedKeysTest` closes that. |
+| `existing-users-counters-exhaust-the-heap` | It stops adding limits at the first refusal. | A build that admits them still dies. It no longer grows rows, which `SubjectMemoryTest` does. |
+| The fuzzer's laws of bounded work | Their bounds rose. | They are new in this release, and the earlier cap on steps stays. |
+| `AnswerLaws`, `Job.countsOn`, `PlainWallet` | They follow the new rules for holds and credit. | As strict. The author of the wallet's change also changed the reference. |
+| `PurgedKeysTest` | Its refund during a purge now needs a leader of 0.8.0. | The assertions are the same. |
+| `AlertFloodsTest` | A burst may drop alerts if it counts them, since no key may wait for a webhook. | The test is new in this release, and its bound on the heap is the same. |
+| `ReservationTest`, `ScopeLinesTest`, `ScriptedNode`, `remote.py` | A cancel no longer settles a scope whose work goes on. | As strict. `mock_model.py` no longer checks `include_usage`. |
+| `test_openai_api.py` | Its reply that is too long can no longer run unchecked. | Only its author has judged it. It must still reach 429. |
+| `PutOffCallsTest`, `BalancesAndPartiesAlertsTest` | The first has 800 holds for 400, and the second's model tells thresholds from state. | Only their authors have judged them. |

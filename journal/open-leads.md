@@ -20,9 +20,13 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 - After more than eight changes of one limit since a backup, a restore can give a subject's later thresholds other ids.
 - Seeds 2281 and 3169 of `AlertsAgainstReferenceTest` send one threshold more than the reference, each with a hold on a replaced limit.
 - A period that ends without work in an outage sends no `low_balance`, and a split workspace's late one may count holds that ended just after the period.
+- A usage that comes after Python's exit hook, or after Java has abandoned a scope, could put cached tokens on top of the estimated prompt.
+- Java deletes a running bill in the background after the final one is settled, which a JVM's halt could cut short.
 
 ### Memory and waiting
 
+- When 40 workspaces each took 1,000 subjects over 32 thresholds at once on 128 MB, another workspace's reserve waited 6 to 8 s, against 0.5 s without alerts. The machine was crowded, and the cause is not known.
+- After the upgrade, old members' rows under a limit with `alert_at` grow by their subject's name, with no room reserved.
 - A node that 0.8.0 filled past its budget needs a larger heap to replay its log.
 - The first change under a new leader of home can go by that node's heap, although another node has less.
 - Spent credits whose expiries all differ stay in a lifetime limit's wallet until they expire, so very distant ones still fill it.
