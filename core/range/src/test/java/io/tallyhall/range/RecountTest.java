@@ -14,6 +14,7 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -148,6 +149,42 @@ class RecountTest {
 
     assertThat(record(700)).isEqualTo(Status.COMMITTED);
     assertThat(rig.usage()).extracting("used", "overage").containsExactly(700L, 0L);
+    rig.assertSound();
+  }
+
+  @Test
+  void soDoesOneWhoseHoldEndedTwiceInFormat8() {
+    endAHoldTwiceInFormat8(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the second end has taken the place of home's own",
+      withExceptions = AssertionError.class)
+  void evenIfHomeHadAHoldInTheSameSpan() {
+    endAHoldTwiceInFormat8(1);
+  }
+
+  private void endAHoldTwiceInFormat8(int holdsAtHome) {
+    rig = Rig.withLimit(1_000, 2, 8);
+    grant("one", 1_000);
+    String key = rig.keyIn(1);
+    List<String> keys = new ArrayList<>(List.of(key));
+    Stream.generate(() -> rig.keyIn(0)).limit(holdsAtHome).forEach(keys::add);
+    keys.forEach(each -> decided(rig, Decide.reserve(SHOP, each, tokens(700), LONG_MS)));
+    rig.pass(100);
+    grant("two", 1_000);
+    var disks = new OldDisks(rig);
+    commit(key);
+    putBack(disks, 1);
+    assertThat(keys).map(this::commit).containsOnly(Status.COMMITTED);
+
+    rig.clusterFormat = 9;
+    rig.pass(1_000);
+
+    assertThat(rig.usage())
+        .extracting("limit", "used", "held")
+        .containsExactly(3_000L, 700L * keys.size(), 0L);
     rig.assertSound();
   }
 

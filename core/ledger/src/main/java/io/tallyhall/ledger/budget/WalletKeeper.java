@@ -106,6 +106,12 @@ public final class WalletKeeper {
     publish();
   }
 
+  /** Whether {@link #count} can take a call that adds so many holds. */
+  public boolean takes(int limit, long keyMs, long holds) {
+    requireCount();
+    return wallet.takes(Wallets.keyOf(limit, home.peek(limit, keyMs)), keyMs, holds);
+  }
+
   public void refund(int limit, long keyMs, long amount) {
     requireCount();
     wallet.refund(

@@ -77,6 +77,9 @@ record WalletCalls(LedgerState ledger, Account account) {
         // It may hand credit back to the current period.
         new PastLooks(ledger).at(account, limit, Math.min(call.endsByMs() - 1, ledger.timeMs()));
       }
+      if (isOfAnEndedHold(call, line, keeper)) {
+        return false;
+      }
       long hold = ledger.usesFormat9() ? call.hold() : Wallet.NO_HOLD;
       keeper.count(limit, call.timeMs(), hold, call.need(account, line) - overage, inBudget);
     } else {
@@ -87,6 +90,19 @@ record WalletCalls(LedgerState ledger, Account account) {
       WalletKeeper.noteKey(account, limit, call.timeMs());
     }
     return route == WalletRoute.BY_WALLET;
+  }
+
+  /**
+   * Before format 9, an old disk could bring back a hold whose end home has counted. Counting it
+   * again threw, which stopped the range. So home leaves it to the recount that follows an upgrade.
+   */
+  private boolean isOfAnEndedHold(Needs call, int line, WalletKeeper keeper) {
+    boolean ends = call.use() == Use.END_HOLD;
+    return !ledger.usesFormat9()
+        && call instanceof Claim claim
+        && claim.talliesOn(account, call.limit(line))
+        && (ends || (call.use() == Use.GROW && call.need(account, line) > 0))
+        && !keeper.takes(call.limit(line), call.timeMs(), ends ? -1 : 0);
   }
 
   /** Likewise before a refund gives room back in that period. */

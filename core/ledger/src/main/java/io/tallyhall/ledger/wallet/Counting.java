@@ -7,14 +7,21 @@ import java.util.NavigableSet;
 
 /** Adds work and holds to their spans, and takes refunds and unused holds off them. */
 record Counting(WalletState state, long nextSpan) {
+  static boolean takes(WalletState state, PeriodSpending period, long keysSpan, long holds) {
+    List<Span> spans = period.spansOf(keysSpan);
+    if (period.isFinal() || spans.isEmpty()) {
+      return false;
+    }
+    Span span = spans.getFirst();
+    return span.holds() + holds >= 0 && (state.isOpen(span) || (span.holds() != 0 && holds <= 0));
+  }
+
   void count(PeriodSpending period, long keysSpan, long hold, Usage change) {
-    Span span = period.spansOf(keysSpan).getFirst();
-    if (period.isFinal()
-        || span.holds() + change.holds() < 0
-        || (!state.isOpen(span) && (span.holds() == 0 || change.holds() > 0))) {
+    if (!takes(state, period, keysSpan, change.holds())) {
       throw new AssertionError(
           "span %d of %s cannot take %s".formatted(keysSpan, period.key, change));
     }
+    Span span = period.spansOf(keysSpan).getFirst();
     boolean mayBeLate =
         hold != Wallet.NO_HOLD && !state.isOpen(span) && period.pledgesEndedGrants();
     if (change.held() > 0) {

@@ -136,6 +136,11 @@ public final class Wallet {
     new Counting(state, nextSpan).count(spendingOf(period), keysSpan, hold, change);
   }
 
+  /** Whether that key's span can {@link #count} a call that adds so many holds. */
+  public boolean takes(CounterKey period, long keysSpan, long holds) {
+    return Counting.takes(state, spendingOf(period), keysSpan, holds);
+  }
+
   /** Whether it can no longer tell what has paid for that key, though its period still runs. */
   public boolean hasFolded(CounterKey period, long keysSpan) {
     return state

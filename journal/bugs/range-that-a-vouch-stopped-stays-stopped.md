@@ -1,0 +1,16 @@
+# A range that a lossy vouch had stopped stayed stopped after the upgrade
+
+**Found by** a model that vouched for an old disk on release 0.8.0 under load, and then upgraded the nodes.
+
+**How it showed.** The old disk brought back a hold in a slice of a workspace with credit. When the hold ended a second time, home's range stopped on every replica. The new release stopped at the same entry.
+
+**Cause.** Home's wallet throws if a span has no hold left to end. The [recount](../recount.md) prevents that from format 9 on, but it could not begin behind an entry that was already logged.
+
+**Fix.** In an entry of an earlier format, home grants such a claim and counts nothing for it. Every earlier release threw there, so no replica has applied it otherwise. The recount then takes the work from the holder.
+
+**Cost.** None in format 9. Until the last node is upgraded, that limit may lack the claim's work.
+
+**Left.** The second end may use up the place of another hold. If that one is decided at home, or lies in the open span, its end still throws. Of 2,000 random histories in format 8, 4 stopped so.
+Counting the call in the budget but not in the wallet was tried, and left the two at odds, so that later entries threw.
+
+**Test.** `RecountTest.soDoesOneWhoseHoldEndedTwiceInFormat8`, and `testing/fixed-faults/range-that-a-vouch-stopped-stays-stopped.py`.
