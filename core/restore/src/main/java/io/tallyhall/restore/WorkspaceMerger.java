@@ -336,6 +336,7 @@ final class WorkspaceMerger {
     nameWindowsWithCommits();
     doubtBoundaries();
     doubtIdsOfAlerts(replay.ledger);
+    new AlertIdDoubts(budgets, doubts).checkChanges();
   }
 
   private ToLongBiFunction<MergedBudget, Long> fitsOf(Object source, LedgerReplay replay) {

@@ -195,6 +195,28 @@ class FormatsTest {
     assertThat(lacking().contains(Formats.LACKING)).isEqualTo(isNamed);
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, true, false", "9, true, true", "9, false, false"})
+  void aUsersLimitIsNamedIfItsAlertsHaveMissedChanges(
+      int changes, boolean alerts, boolean isNamed) {
+    lines.clear();
+    LimitSpec own = (alerts ? DAILY.withAlertAt(80) : DAILY).withPer(Per.SUBJECT);
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    image.beginEntry(9, 1_000);
+    for (int size : List.of(50, 100)) {
+      var put = new Request.PutLimit("w", "t", own, size, null, 0);
+      image.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
+    }
+    List<LoggedChange> log = new ArrayList<>();
+    for (int i = 1; i <= changes; i++) {
+      var put = new Request.PutLimit("w", "t", own, 100 + i, null, 0);
+      log.add(new ChangeLine("", put, 2_000 + 100 * i, 2 + i, null));
+    }
+    merge(image, log);
+
+    assertThat(lacking()).hasSize(isNamed ? 1 : 0);
+  }
+
   private static Ledger withPlan(PlanLimit limit) {
     Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     image.beginEntry(6, 1_000);

@@ -27,7 +27,7 @@ public record AlertPast(boolean datesItsLife, long firstBelow, long cuts, List<S
   private static final AlertPast OF_A_FIRST_LIMIT = new AlertPast(true, 0, 0, List.of());
 
   /** A counter misses a stint only if this many changes overtake the sweep of its range. */
-  private static final int MOST_STINTS = 8;
+  public static final int MOST_STINTS = 8;
 
   /**
    * The terms that a change gave to the counters of that limit and period. No change visits them,
