@@ -924,4 +924,10 @@ Each verdict is that of a model that did not write the change, unless the row sa
 | `AlertFloodsTest` | A burst may drop alerts if it counts them, since no key may wait for a webhook. | The test is new in this release, and its bound on the heap is the same. |
 | `ReservationTest`, `ScopeLinesTest`, `ScriptedNode`, `remote.py` | A cancel no longer settles a scope whose work goes on. | As strict. `mock_model.py` no longer checks `include_usage`. |
 | `test_openai_api.py` | Its reply that is too long can no longer run unchecked. | Only its author has judged it. It must still reach 429. |
-| `PutOffCallsTest`, `BalancesAndPartiesAlertsTest` | The first has 800 holds for 400, and the second's model tells thresholds from state. | Only their authors have judged them. |
+| `BalancesAndPartiesAlertsTest` | Its model tells thresholds from state. | Stricter. |
+| `PutOffCallsTest` | It has 800 holds, since 400 no longer spend an allowance. | Only its author has judged it. |
+| `ImageMergerTest`, `RestoreGrantsTest` | The first loses a hold only after a real commit. The second adds 100 grants, so that its wallet forgets a key. | As strict. |
+| The simulation's `BackupJob` | A run that left a range behind counts as not finished. | As strict. It does not check that the other ranges stay fresh. |
+| The simulation's `ThrowingRelease` | Beside a stopped range, a workspace that overlaps both it and a vouch's mark may wait, since its recount needs all its ranges. | **Looser**, because the product's rule changed. It also excuses a workspace whose recount had already ended, which it need not. |
+| The simulation's `Machine` | It excused a node's exit after any rot, however long ago. | **Too loose**. The fault must now have struck that process's checkpoint, log or snapshot. |
+| `PieceFileTest`, `RewoundHolderTest`, `Conservation`, `full-peers-hand-the-lead-to-a-replica-without-keys` | They follow the new trailer and the recount, and the last waits for merges. | As strict. |

@@ -17,9 +17,9 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 - `POST /v1/admin/tokens` takes one secret under two names, so revoking one name leaves it working.
 - After a restore that lost keys, `feed --into` sets aside rows that still count.
 - A restore makes a scheduled change that the old cluster refused.
-- After more than eight changes of one limit since a backup, a restore can give a subject's later thresholds other ids.
 - Seeds 2281 and 3169 of `AlertsAgainstReferenceTest` send one threshold more than the reference, each with a hold on a replaced limit.
 - A period that ends without work in an outage sends no `low_balance`, and a split workspace's late one may count holds that ended just after the period.
+- In one run of a lossy `vouch` on 0.8.0 and an upgrade, `held` stayed above the holds that look-ups showed as open. Usage was exact. The vouch may have lost the binding of a subject's key.
 - A usage that comes after Python's exit hook, or after Java has abandoned a scope, could put cached tokens on top of the estimated prompt.
 - Java deletes a running bill in the background after the final one is settled, which a JVM's halt could cut short.
 
