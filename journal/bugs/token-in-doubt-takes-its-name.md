@@ -11,3 +11,5 @@
 **Cost.** The call has one more optional field, which nodes of 0.8.0 refuse.
 
 **Tests.** `ApiTest.theMakingOfATokenIsResentInDoubt`, and `token-in-doubt-takes-its-name.py`. `BackupCommandsTest` no longer retries the command.
+
+**Left.** If the directory gets a new leader meanwhile, the resend's ticket is overtaken, and the command still ends as `unknown`. `BackupCommandsTest` had dropped its retry under a new name with this fix, failed once that way, and has it again.

@@ -241,8 +241,17 @@ class BackupCommandsTest {
                 line, secrets(name).resolve("ca.pem"), secrets(name).resolve("admin.token")));
   }
 
-  private String newToken(ProcessCluster cluster, String name) {
-    return run(cluster, name, "tokens create app --scopes decide,admin").ok().strip();
+  /** A new leader of the directory can leave the command in doubt, so each try takes a new name. */
+  private String newToken(ProcessCluster cluster, String name) throws InterruptedException {
+    List<CommandResult> tries = new ArrayList<>();
+    ProcessCluster.await(
+        "a token is made",
+        () -> {
+          tries.add(
+              run(cluster, name, "tokens create app" + tries.size() + " --scopes decide,admin"));
+          return tries.getLast().code() == 0;
+        });
+    return tries.getLast().out().strip();
   }
 
   private String adminToken(String name) throws IOException {
