@@ -1,0 +1,72 @@
+# 0.9.0 on 24 servers
+
+## The questions
+
+One machine's packets are cheap, and nobody takes its cores. So only separate servers can answer these:
+
+1. Where does the time go under `brief-slice.json`, at its load and at twice that, and did the fixes of 0.9.0 change it?
+2. Do the I/O threads wait for a core because the decision thread keeps one to itself, or because there are two of them?
+3. Does each change to the packets, the call's path, the start and the split shorten the hot workspace's worst second?
+
+The rig is 24 servers of four cores in three zones and 18 generators of six, with TLS. [Where the time goes](where-the-time-goes.md) has the method, and `experiments/rig` the scripts that read a run.
+
+## Before the work on speed
+
+These are runs of d45ad635d, which has the fixes of 0.9.0 and no change for speed, on one set of machines. Every audit was complete, with no violation and no wrong denial.
+
+| Run | The hot worst second, ms: merged; steady | The fleet's | Bare tail | CPU a decision, µs | Undecided |
+|---|--:|--:|--:|--:|--:|
+| 0.8.0 | 63; 57 | 57 | 24 | 81 | 0 |
+| The fixes | 203; 172 | 127 | 31 | 84 | 0 |
+| ...with `perf` on every server | 92 | 76 | 30 | 82 | 0 |
+| ...with placement's debug log | 299; 283 | 64 | 26 | 82 | 0 |
+| Twice the load | 3,506; 2,327 | 1,966 | 56 | 55 | 0 |
+| ...with the compiler's and placement's logs | 14,025; 11,272 | 4,915 | 60 | 57 | 6,240 |
+
+The table of the time is from the first run of each load. Figures for a machine are in percent of a core, over the timed seconds.
+
+| | The plain load | Twice the load | The limit |
+|---|--:|--:|--:|
+| A hot call: typical, ms | 21 | 90 | 7.4 and 14.8, for two bare round trips |
+| ...the slowest 1% of a usual second; of the worst | 43; 203 | 1,376; 3,506 | 31 and 56, the bare tail |
+| Another workspace's call: the same three | 17; 45; 127 | 43; 194; 1,966 | The same |
+| The start: half, 90% and all of the servers ready, s | 15.3; 15.6; 15.7 | 12.7; 12.9; 13.0 | There is no tail |
+| A server's 400%: the node's own code; its system calls | 67; 33 | 87; 43 | About 8 and 16, at 7 µs a decision |
+| ...the kernel, the tunnel and the probes | 132 | 146 | |
+| ...waiting for the disk; stolen; idle | 15; 27; 121 | 8; 27; 86 | |
+| Its I/O threads: running; waiting for a core | 41; 40 | 64; 67 | |
+| Its decision thread: the same | 36; 21 | 39; 26 | |
+| The unsplit leader's I/O threads; its decision thread, running | 57; 39 | 82; 68 | |
+| An attempt inside its node, on average, ms | 10.5, of which the sync is 1.0 | 34, and 1.4 | About 5 |
+
+A usual server read 14,000 to 19,000 frames a second from callers, with about 1.1 calls in each, and 1,600 from its peers. So callers make nine tenths of the packets.
+
+**Why the last were last.** At the plain load the worst second was the split's second one, when the thirds are cut and handed over. Later slow seconds came when a slow server took slices.
+At twice the load the unsplit leader had no room, and the whole range was handed to another server that had none either, which cost seconds. After the split each new taker was overloaded in turn, and ranges were still moving when the run ended.
+
+## The threads' settings gain nothing
+
+A third of each server is idle while its threads wait for a core, so we tried both suspects.
+
+One run at 1.5 times the load changed the cores of all nodes' threads every 3 s. Three more gave a third of the servers each number of I/O threads, and rotated them, so that each machine ran each number once.
+
+| | A mean attempt, ms: the median second; the 90th percentile | I/O threads: running; waiting | The node's CPU | Idle |
+|---|--:|--:|--:|--:|
+| The decision thread has its own core | 20.4; 44 | 56; 60 | 119 | 91 |
+| Every thread may run anywhere | 21.3; 42 | 55; 58 | 118 | 94 |
+| One I/O thread | 13.2; 19 | 34; 20 | 93 | 114 |
+| **Two** | 12.1; 18 | 43; 45 | 101 | 117 |
+| Three | 13.1; 21 | 45; 68 | 102 | 108 |
+
+The I/O threads wait just as long when they may use the fourth core. The tunnel's process runs at a higher priority, and with its kernel workers takes about a core in short bursts. We infer that a thread waits behind those, and for a halted core to wake.
+One I/O thread saves 8% of the CPU for a millisecond, but an unsplit leader at twice the load needs more than one. So both settings stay.
+
+## Two trials that needed no build
+
+| One run each | The hot median; usual p99; worst second, ms | The fleet's | CPU a decision, µs |
+|---|--:|--:|--:|
+| As shipped | 19.5; 41; 299 | 16.5; 42; 64 | 82 |
+| The split names one server, so the slices stay on their three replicas | 19.6; 37; 74 | 15.3; 42; 69 | 77 |
+| Turns of 4 ms | 49; 97; 169 | 20.2; 52; 136 | 66 |
+
+Spreading further than the load needs costs CPU, and brings the later slow seconds. A fifth of the CPU is the cost of turns, but a hot leader cannot afford long ones.
