@@ -69,6 +69,7 @@ def _judge(file: Path) -> bool:
     else:
         report = backup_rules.check(recorded) if "backup" in ops else check(recorded)
     print(report)
+    print(report.verdict(recorded.faults))
     return report.passed
 
 

@@ -218,6 +218,16 @@ class CheckTest(unittest.TestCase):
                 assert promise in report.broken, report
                 assert not report.passed
 
+    def test_the_verdict_names_each_broken_promise_in_a_few_lines(self) -> None:
+        for promise, how, doctor in DOCTORED:
+            with self.subTest(f"{promise}: {how}"):
+                script = Script()
+                doctor(script)
+                verdict = check(script.history()).verdict(script.faults).splitlines()
+                assert any(it.startswith(f"BROKEN {promise},") for it in verdict), verdict
+                assert len(verdict) <= 20
+                assert verdict[-1] == "FAILED"
+
     def test_each_promise_has_a_doctored_history_and_a_row_in_the_readme(self) -> None:
         readme = (Path(__file__).parents[1] / "README.md").read_text()
         doctored = DOCTORED + test_billing.DOCTORED + test_debt.DOCTORED

@@ -1,9 +1,12 @@
 """Counts how often each promise was put to the test, and keeps the evidence of each breach."""
 
+import json
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from dataclasses import dataclass
+from datetime import UTC, datetime
 
-from ..history import Attempt, line
+from ..history import Attempt, Fault, Json, line
 
 PROMISES = {
     "P1": "a key is charged at most once",
@@ -47,6 +50,38 @@ PROMISES = {
 _REQUIRED = [name for name in PROMISES if name.startswith("P")]
 _SHOWN = 3
 _EVIDENCE = 8
+_SUMMARY_LINES = 14
+_JSON_WIDTH = 300
+
+
+@dataclass(frozen=True)
+class Breach:
+    why: str
+    evidence: list[Attempt]
+
+    def __str__(self) -> str:
+        return self.why + "\n" + "".join(f"    {line(attempt)}" for attempt in self.evidence)
+
+    def in_brief(self, faults: list[Fault]) -> list[str]:
+        """The reason, with the fault that its first request followed, and a line for each."""
+        sent = self.evidence[0].sent if self.evidence else 0
+        last = max((f for f in faults if f.began <= sent), key=lambda f: f.began, default=None)
+        when = f"; {sent - last.began:.1f} s after {last.fault} {last.target}" if last else ""
+        distinct = {id(attempt): attempt for attempt in self.evidence}.values()
+        return [" ".join(self.why.split()) + when, *map(_in_brief, distinct)]
+
+
+def _in_brief(attempt: Attempt) -> str:
+    def short(body: Json) -> str:
+        return json.dumps(body, separators=(",", ":"))[:_JSON_WIDTH]
+
+    news = {name: it for name, it in attempt.answer.items() if attempt.request.get(name) != it}
+    sent = datetime.fromtimestamp(attempt.sent, UTC).time().isoformat("milliseconds")
+    return (
+        f"    {sent} +{attempt.ended - attempt.sent:.3f} {attempt.node} "
+        f"{attempt.op} {short(attempt.request)} {attempt.code or '-'} {short(news)}"
+        f"{' resent' if attempt.resent else ''}"
+    )
 
 
 class Report:
@@ -57,7 +92,7 @@ class Report:
         self._required = required
         self.exercised: Counter[str] = Counter()
         self.details: dict[str, Counter[str]] = defaultdict(Counter)
-        self.broken: dict[str, list[str]] = defaultdict(list)
+        self.broken: dict[str, list[Breach]] = defaultdict(list)
 
     def count(self, promise: str, detail: str | None = None) -> None:
         """Notes a case in which the promise was at stake."""
@@ -70,8 +105,7 @@ class Report:
         self.details[promise][detail] += 1
 
     def breach(self, promise: str, why: str, evidence: Iterable[Attempt] = ()) -> None:
-        attempts = list(evidence)[:_EVIDENCE]
-        self.broken[promise].append(why + "\n" + "".join(f"    {line(a)}" for a in attempts))
+        self.broken[promise].append(Breach(why, list(evidence)[:_EVIDENCE]))
 
     def expect(self, promise: str, holds: bool, why: str, *evidence: Attempt) -> None:
         if not holds:
@@ -93,7 +127,15 @@ class Report:
             counts = f"{self.exercised[name]:10,}{len(self.broken.get(name, ())):8,}"
             details = ", ".join(f"{n:,} {what}" for what, n in sorted(self.details[name].items()))
             lines.append(f"{name:14}{meaning:46}{counts}  {details}".rstrip())
+        return "\n".join(lines)
+
+    def verdict(self, faults: list[Fault]) -> str:
+        """Short enough for the end of a log, which may be all that is kept of a run."""
+        lines = []
+        for name, found in self.broken.items():
+            why, *requests = found[0].in_brief(faults)
+            lines.append(f"BROKEN {name}, first of {len(found):,}: {why}")
+            lines += requests[: max(0, _SUMMARY_LINES // len(self.broken) - 1)]
         if self.unexercised:
             lines.append(f"Never exercised: {', '.join(self.unexercised)}")
-        lines.append("PASSED" if self.passed else "FAILED")
-        return "\n".join(lines)
+        return "\n".join([*lines, "PASSED" if self.passed else "FAILED"])
