@@ -104,7 +104,13 @@ public final class Cluster implements ReplicaListener {
     this.coming = new ComingTraffic(base.book.selfId(), this::traffic);
     this.joinService =
         new JoinService(
-            environment, settings.bootstrap(), base.transport, base.rpc, file, node.siblings());
+            environment,
+            settings.bootstrap(),
+            base.transport,
+            base.book,
+            base.rpc,
+            file,
+            node.siblings());
     LanePairer.serve(base.rpc, node.siblings()::members);
     this.init =
         new InitCommand(

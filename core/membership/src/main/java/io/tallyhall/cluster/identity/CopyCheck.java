@@ -171,7 +171,7 @@ final class CopyCheck {
       // No majority would keep an only voter from deciding beside one that is just cut off.
       return "%s has run at %s since this node started. If that one is gone for good, restart this one and vouch again"
           .formatted(name, otherAddresses());
-    } else if (displaced || vouched || staying.anyAnswers()) {
+    } else if (displaced || vouched || nodeHearsOneThatStayed()) {
       return null;
     } else if (adoptedPeer != null) {
       return ("%s's data folder is older than an adoption that %s has had. Stop this node. If the"
@@ -296,6 +296,15 @@ final class CopyCheck {
   /** This lane's witnesses may not be among the few that hear the other's lane. */
   private boolean otherRuns() {
     return hasWordOfTheOther() || claims.anotherLaneHasWordOfTheOther(book.self().lane());
+  }
+
+  boolean hearsOneThatStayed() {
+    return staying.anyAnswers();
+  }
+
+  /** A lane with few ranges may know only nodes that have moved. */
+  private boolean nodeHearsOneThatStayed() {
+    return hearsOneThatStayed() || claims.anotherLaneHearsOneThatStayed(book.self().lane());
   }
 
   private void hear(String address, Answer answer) {

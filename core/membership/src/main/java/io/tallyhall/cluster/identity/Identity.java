@@ -155,6 +155,7 @@ public final class Identity {
       copyCheck.vouch();
     }
     claims.noteWordOfTheOther(lane, copyCheck.hasWordOfTheOther());
+    claims.noteOneThatStayed(lane, copyCheck.hearsOneThatStayed());
     claims.put(
         lane,
         copyCheck.seeksItsPlace()

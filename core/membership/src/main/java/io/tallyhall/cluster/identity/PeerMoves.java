@@ -110,6 +110,10 @@ final class PeerMoves {
       LOG.info("{} has moved to {}", claimant.name(), claimant.peer());
       book.relocate(claimant);
     }
+    if (holder != null && claimant.supersedes(holder)) {
+      // It may still run. If it shares no range with this node, it would learn that much later.
+      rollCall.ask(holder.peer(), List.of(), claimant, _ -> {});
+    }
   }
 
   /** A disk from before all its peers moved has none at a known address to tell it so. */

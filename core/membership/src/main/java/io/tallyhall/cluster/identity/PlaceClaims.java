@@ -20,6 +20,7 @@ public final class PlaceClaims {
   private final Map<Integer, Claim> open = new TreeMap<>();
   private final Set<Integer> vouchedFor = new HashSet<>();
   private final BitSet withWordOfTheOther = new BitSet();
+  private final BitSet hearingOneThatStayed = new BitSet();
 
   synchronized void noteWordOfTheOther(int lane, boolean hasWord) {
     withWordOfTheOther.set(lane, hasWord);
@@ -27,6 +28,14 @@ public final class PlaceClaims {
 
   synchronized boolean anotherLaneHasWordOfTheOther(int lane) {
     return withWordOfTheOther.stream().anyMatch(other -> other != lane);
+  }
+
+  synchronized void noteOneThatStayed(int lane, boolean hears) {
+    hearingOneThatStayed.set(lane, hears);
+  }
+
+  synchronized boolean anotherLaneHearsOneThatStayed(int lane) {
+    return hearingOneThatStayed.stream().anyMatch(other -> other != lane);
   }
 
   /** Null if the lane does not seek its place. */

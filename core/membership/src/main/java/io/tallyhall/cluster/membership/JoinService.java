@@ -3,6 +3,7 @@ package io.tallyhall.cluster.membership;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.cluster.directory.SharedSettings;
+import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.Retry;
@@ -87,6 +88,7 @@ public final class JoinService {
 
   private final Environment environment;
   private final BootstrapSettings bootstrap;
+  private final AddressBook book;
   private final RpcEndpoint rpc;
   private final NodeFile file;
   private final Siblings siblings;
@@ -109,12 +111,14 @@ public final class JoinService {
       Environment environment,
       BootstrapSettings bootstrap,
       PeerTransport transport,
+      AddressBook book,
       RpcEndpoint rpc,
       NodeFile file,
       Siblings siblings)
       throws IOException {
     this.environment = environment;
     this.bootstrap = bootstrap;
+    this.book = book;
     this.rpc = rpc;
     this.file = file;
     this.siblings = siblings;
@@ -276,7 +280,11 @@ public final class JoinService {
   private void receive(Application application, Consumer<@Nullable ApplicationReply> reply) {
     // The seeds' list may have another name for this node's address.
     isSeed |= application.role() == Role.BOOTSTRAPPER || application.role() == Role.PROXY;
-    if (application.role() != Role.PROXY || isMember() || charter.hasPlan()) {
+    if (mayMislead(application.applicant())) {
+      // Silence makes the applicant ask another seed.
+      reply.accept(null);
+      return;
+    } else if (application.role() != Role.PROXY || isMember() || charter.hasPlan()) {
       reply.accept(judge(application));
       return;
     }
@@ -291,6 +299,18 @@ public final class JoinService {
             application.purpose()),
         PASS_TIMEOUT_MILLIS,
         forwarded -> reply.accept(forwarded == null ? judge(application) : forwarded));
+  }
+
+  /**
+   * A folder from before an adoption hears no member, and would lead a new node into a cluster that
+   * is gone. One that replaces a lost member cannot wait, since no other may be left to hear.
+   */
+  private boolean mayMislead(Member applicant) {
+    List<Member> others = file.content().others();
+    return !others.isEmpty()
+        && !book.hasHeardAnybody()
+        && others.stream().noneMatch(other -> other.name().equals(applicant.name()))
+        && charter.responseFor(applicant.id()) == null;
   }
 
   private ApplicationReply judge(Application application) {

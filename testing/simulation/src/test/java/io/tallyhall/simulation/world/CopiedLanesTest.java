@@ -4,7 +4,11 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -57,6 +61,36 @@ class CopiedLanesTest extends NodesWithLanes {
 
     assertThat(world.runUntil(cluster::isReady, 60 * SECOND)).isTrue();
     assertHealthy(3);
+  }
+
+  @Test
+  void aMovedNodeTakesAVouchIfOnlyOneOfItsLanesHearsANodeThatStayed() {
+    lanes = 1;
+    callsPerLane = 1e9;
+    start(5);
+    lanes = 3;
+    cluster.machines().forEach(this::restart);
+    world.runFor(10 * SECOND);
+    List<Machine> moving =
+        cluster.machines().stream()
+            .filter(it -> it.replicas().stream().anyMatch(view -> view.group() == Groups.DIRECTORY))
+            .toList();
+    moving.forEach(Machine::kill);
+    cluster.move(moving, true);
+    List<String> seeds = moving.stream().map(machine -> machine.settings().peer()).toList();
+    moving.forEach(machine -> machine.setSeeds(seeds));
+    moving.forEach(Machine::start);
+    world.runFor(15 * SECOND);
+
+    List<AdminReply> replies = new ArrayList<>();
+    for (Machine machine : moving) {
+      machine.input(node -> node.admin(new AdminRequest.Vouch(machine.name()), replies::add));
+    }
+    world.runFor(SECOND);
+
+    assertThat(replies).hasSize(3).allMatch(AdminReply.Vouched.class::isInstance);
+    assertThat(world.runUntil(cluster::isReady, 60 * SECOND)).as(cluster::describe).isTrue();
+    assertKeysAreKnown();
   }
 
   private Optional<Machine> changingLanes() {
