@@ -9,6 +9,7 @@ import io.tallyhall.replication.ReplicaStop;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.simulation.faults.Nemesis;
 import io.tallyhall.simulation.load.RandomWorkload;
+import io.tallyhall.simulation.watch.ReplicaWatch;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
@@ -26,6 +27,7 @@ final class ThrowingRelease {
 
   private final World world;
   private final SimulatedCluster cluster;
+  private final ReplicaWatch watch;
   private final Nemesis nemesis;
   private final ProgressWatch progress;
   private final RandomWorkload workload;
@@ -35,12 +37,14 @@ final class ThrowingRelease {
   ThrowingRelease(
       World world,
       SimulatedCluster cluster,
+      ReplicaWatch watch,
       Nemesis nemesis,
       ProgressWatch progress,
       RandomWorkload workload,
       Backups backups) {
     this.world = world;
     this.cluster = cluster;
+    this.watch = watch;
     this.nemesis = nemesis;
     this.progress = progress;
     this.workload = workload;
@@ -129,10 +133,12 @@ final class ThrowingRelease {
     }
   }
 
-  /** After a vouch, a split workspace is counted again, and that takes all of its ranges. */
+  /** A recount after a vouch takes all of a split workspace's ranges, until it has ended. */
   private Bounds whatItNeeds(Position key) {
-    Bounds workspace = new Bounds(key.firstOfWorkspace(), key.lastOfWorkspace());
-    return cluster.vouches().mayHaveMarked(workspace) ? workspace : new Bounds(key, key);
+    Bounds workspace = Bounds.ofWorkspace(key);
+    return cluster.vouches().mayHaveMarked(workspace) && watch.isFenced(key)
+        ? workspace
+        : new Bounds(key, key);
   }
 
   private boolean isAsReadyAsItCanBe(Machine machine) {

@@ -1,6 +1,7 @@
 package io.tallyhall.simulation.watch;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.ledger.state.LedgerState;
@@ -27,6 +28,7 @@ public final class ReplicaWatch {
   private static final class Lineage {
     final List<Integer> digests = new ArrayList<>();
     List<Balance> balances = List.of();
+    List<Bounds> fenced = List.of();
     long openHolds;
     boolean absorbed;
   }
@@ -109,6 +111,21 @@ public final class ReplicaWatch {
   /** In all ranges, after their newest steps. */
   public long openHolds() {
     return lineages.values().stream().mapToLong(lineage -> lineage.openHolds).sum();
+  }
+
+  /** Whether that key's range, after its newest step, awaits the end of its workspace's recount. */
+  public boolean isFenced(Position key) {
+    return lineages.values().stream()
+        .filter(lineage -> !lineage.absorbed)
+        .flatMap(lineage -> lineage.fenced.stream())
+        .anyMatch(bounds -> bounds.contains(key));
+  }
+
+  void noteFences(String name, LedgerState ledger) {
+    lineage(name).fenced =
+        ledger.accounts().fenced().stream()
+            .map(account -> Bounds.ofWorkspace(account.first()).intersect(ledger.bounds()))
+            .toList();
   }
 
   void noteTime(long timeMs) {

@@ -174,6 +174,7 @@ final class WatchedRange implements StateMachine {
     boolean first = watch.stepped(host, lineage, steps++, digest[0]);
     if (first) {
       watch.account(host, lineage, balances, range.openHolds());
+      watch.noteFences(lineage, range.ledger().state());
     }
     return first;
   }
