@@ -195,6 +195,9 @@ class SecurityTest {
     String token = token("secret", "'scopes':['read']");
     assertThat(admin.get("/v1/admin/tokens").body()).contains("secret").doesNotContain(token);
     admin.post("/v1/admin/tokens", "{'name':'secret','scopes':['read']}").expect(409, "conflict");
+    admin
+        .post("/v1/admin/tokens", "{'name':'twin','scopes':['read'],'token':'" + token + "'}")
+        .expect(409, "conflict");
     try (Stream<Path> paths = Files.walk(dir.resolve("cluster"))) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {
         assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains(token))

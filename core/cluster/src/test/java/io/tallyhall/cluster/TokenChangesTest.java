@@ -54,6 +54,15 @@ class TokenChangesTest {
   }
 
   @Test
+  void ofNamesThatAreGivenOneSecretAtOnceOneIsKept() {
+    var terms = new TokenTerms(null, 1_000, "secret\n");
+
+    assertThat(atOnce(i -> new AdminRequest.PutSetting("token/app" + i, "secret\n" + i, terms)))
+        .filteredOn(Done.class::isInstance)
+        .hasSize(1);
+  }
+
+  @Test
   void aRepeatOfATokensMakingSucceeds() {
     assertThat(atOnce(_ -> put("app", "secret", null, 1))).allMatch(Done.class::isInstance);
   }

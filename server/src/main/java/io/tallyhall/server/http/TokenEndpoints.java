@@ -59,8 +59,9 @@ final class TokenEndpoints {
     Access.Granted access = access(body);
     String secret = requireNonNullElseGet(body.optionalText("token"), StoredToken::newSecret);
     Rules.check(StoredToken.isSecret(secret), "token must be th_ and 32 random bytes in base64url");
-    String value = new StoredToken(name, StoredToken.hash(secret), access).settingValue();
-    store(call, name, value, MAX_TOKENS, new Made(name, secret));
+    var token = new StoredToken(name, StoredToken.hash(secret), access);
+    var terms = new TokenTerms(authorOf(call), MAX_TOKENS, StoredToken.valuePrefix(token.hash()));
+    store(call, name, token.settingValue(), terms, new Made(name, secret));
   }
 
   /** Keeps a token of that name, which may be the one that the restore itself is using. */
@@ -77,7 +78,7 @@ final class TokenEndpoints {
           call,
           name,
           body.text("stored"),
-          SharedSettings.MAX_ENTRIES,
+          new TokenTerms(authorOf(call), SharedSettings.MAX_ENTRIES),
           Map.of("message", "restored " + name));
     }
   }
@@ -94,7 +95,7 @@ final class TokenEndpoints {
         call,
         name,
         null,
-        MAX_TOKENS,
+        new TokenTerms(authorOf(call), MAX_TOKENS),
         Map.of("message", exists(name) ? "revoked " + name : "no token was named " + name));
   }
 
@@ -102,9 +103,12 @@ final class TokenEndpoints {
     return tokens.list().stream().anyMatch(token -> token.name().equals(name));
   }
 
+  private @Nullable String authorOf(HttpCall call) {
+    return tokens.authorOf(call.token());
+  }
+
   private void store(
-      HttpCall call, String name, @Nullable String value, int mostTokens, Object success) {
-    var terms = new TokenTerms(tokens.authorOf(call.token()), mostTokens);
+      HttpCall call, String name, @Nullable String value, TokenTerms terms, Object success) {
     AdminChanges.make(
         node,
         call,

@@ -46,7 +46,7 @@ public record StoredToken(String name, String hash, Access.Granted access) {
     return valuePrefix(hash) + scopes + "\n" + Objects.requireNonNullElse(access.workspace(), "");
   }
 
-  static String valuePrefix(String hash) {
+  public static String valuePrefix(String hash) {
     return FORMAT + "\n" + hash + "\n";
   }
 

@@ -32,6 +32,10 @@ final class TokenCheck {
       String name = change.key().substring(KEY_PREFIX.length());
       return new Outcome("a token named " + name + " exists; revoke it first", settings.version());
     }
+    String secret = terms.secret();
+    if (secret != null && tokens.stream().anyMatch(token -> token.startsWith(secret))) {
+      return new Outcome("another name has this token; make a new one", settings.version());
+    }
     return tokens.size() < mostTokens
         ? null
         : new Outcome("a cluster has at most " + mostTokens + " tokens", settings.version());
