@@ -10,6 +10,6 @@
 
 **Cost.** Such a refund needs the purge to be called off first.
 
-**Left.** A purge can forget a split workspace while one of its ranges is away for over two days. Streams that expire there on its return then get no rows.
+**A range that was away.** A model found by reading that home went on with a purge while another range was away for over two days. A stream that expired there on its return was billed into a workspace that was already forgotten, so its key and its row were gone at once. Home now leaves the stage that waits for holds only after a census in which all have ended. That costs one census for each purge of a split workspace.
 
-**Tests.** Two in `PurgedKeysTest`, `purge-after-a-longer-retention-forgets-keys-early.py` and `purge-drops-a-young-refunds-row.py`.
+**Tests.** Three in `PurgedKeysTest`, `purge-after-a-longer-retention-forgets-keys-early.py` and `purge-drops-a-young-refunds-row.py`.

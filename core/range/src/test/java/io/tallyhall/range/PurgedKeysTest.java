@@ -78,6 +78,28 @@ class PurgedKeysTest {
   }
 
   @Test
+  void aPurgeKeepsTheBillOfAStreamThatExpiresWhenItsRangeReturns() {
+    PlansTest.put(rig, new WorkspaceEdit(null, null, null, true, null));
+    String key = rig.keyIn(ways - 1);
+    decide(Decide.reserve(SHOP, key, tokens(50), HOUR_MS));
+    decide(Decide.report(SHOP, key, tokens(7), HOUR_MS));
+    decide(WorkspaceChange.delete(SHOP, true, 1));
+    rig.pass(1_000);
+    Rig.Range away = rig.ranges.getLast();
+    away.machine.follow();
+    passHours(60);
+    away.machine.lead(away);
+    rig.pass(5_000);
+
+    passHours(23);
+    assertThat(((Answer.Found) decide(Decide.lookup(SHOP, key))).billed()).isEqualTo(tokens(7));
+    assertThat(feed()).anyMatch(row -> row.toString().contains(key));
+
+    passHours(4);
+    assertThat(decide(Decide.lookup(SHOP, key)).status()).isEqualTo(Status.NOT_FOUND);
+  }
+
+  @Test
   void anItemisedRefundIsRefusedIfThePurgeWouldTakeItsRowEarly() {
     PlansTest.put(rig, new WorkspaceEdit(null, null, null, true, null));
     String key = rig.keyIn(ways - 1);

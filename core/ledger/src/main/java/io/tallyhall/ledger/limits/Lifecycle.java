@@ -45,6 +45,10 @@ public record Lifecycle(Stage stage, long nextStageAtMs, int forgottenLimits) {
     return stage == Stage.SETTLING || stage == Stage.EXPIRING;
   }
 
+  public boolean awaitsHolds() {
+    return stage == Stage.SETTLING;
+  }
+
   Lifecycle active() {
     return at(Stage.ACTIVE, Answer.NEVER);
   }

@@ -1,5 +1,6 @@
 package io.tallyhall.range.plans;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -185,6 +186,10 @@ final class DueChanges {
       Runnable change = () -> logChange(account, last, failed);
       if (!changes) {
         failed.run();
+      } else if (account.isShared()
+          && account.changeDueAtMs() == Answer.NEVER
+          && account.limitSet().settings().life().awaitsHolds()) {
+        proposer.afterHoldsHaveEnded(account, change, failed);
       } else if (account.hasAlerts() && AlertTimes.nextLookMs(account) <= nowMs) {
         // A census would judge the periods since the change's instant by the old limits.
         change.run();

@@ -72,6 +72,11 @@ public final class WorkspaceProposer {
     }
   }
 
+  /** A range that is away bills its holds' reports on its return, and a purge must keep those. */
+  void afterHoldsHaveEnded(Account account, Runnable ended, Runnable failed) {
+    escrow.home(account).await(CensusTask.beforeAClose(term, ended, failed));
+  }
+
   private WorkspaceCommand draft(WorkspaceChange request, @Nullable Plan plan) {
     return draft(request.position(), request.workspace(), Cause.ASKED, request, plan);
   }
