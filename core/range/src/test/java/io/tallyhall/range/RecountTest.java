@@ -10,6 +10,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
@@ -163,6 +164,40 @@ class RecountTest {
       withExceptions = AssertionError.class)
   void evenIfHomeHadAHoldInTheSameSpan() {
     endAHoldTwiceInFormat8(1);
+  }
+
+  @Test
+  void aSubjectsHoldWhoseKeyLostItsWayThereEndsAtItsExpiry() {
+    loseTheWayToASubjectsHold();
+    assertThat(rig.usage().held()).isEqualTo(60);
+
+    rig.pass(20_000);
+
+    assertThat(rig.usage()).extracting("used", "held").containsExactly(0L, 0L);
+    rig.assertSound();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a release names no subject, so only the lost binding led to the hold",
+      withExceptions = AssertionError.class)
+  void orEarlierIfItIsReleased() {
+    decided(rig, Decide.release(SHOP, loseTheWayToASubjectsHold()));
+    assertThat(rig.usage().held()).isZero();
+  }
+
+  private String loseTheWayToASubjectsHold() {
+    Party atHome =
+        Stream.iterate(0, i -> i + 1)
+            .map(i -> Party.of("user" + i))
+            .filter(it -> rig.ranges.getFirst().bounds.contains(it.positionIn(SHOP)))
+            .findFirst()
+            .orElseThrow();
+    String key = rig.keyIn(1);
+    var disks = new OldDisks(rig);
+    decided(rig, Decide.reserve(SHOP, key, tokens(60), 15_000).by(atHome));
+    putBack(disks, 1);
+    return key;
   }
 
   private void endAHoldTwiceInFormat8(int holdsAtHome) {
