@@ -127,7 +127,7 @@ final class PlacementServices {
             settings,
             repairer,
             regrouper,
-            new LanePacker(site, offers, relocations, laneLoads, settings.callsPerLane()),
+            new LanePacker(site, offers, relocations, crews, laneLoads, settings.callsPerLane()),
             new LanePairer(site, offers, moveRequester, relocations, regrouper),
             balancer,
             splitPolicy,

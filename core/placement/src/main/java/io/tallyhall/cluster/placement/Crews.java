@@ -100,6 +100,11 @@ public final class Crews implements Splitter.Dealing {
     return active && dealer.isBehind(home, slice);
   }
 
+  /** Whether this lane has a slice of a workspace whose number of servers an operator has given. */
+  boolean servesAnOrder() {
+    return crews.values().stream().anyMatch(crew -> crew.ordered() > 1);
+  }
+
   /** Whether these rules place that slice. */
   boolean places(Bounds slice) {
     return crews.containsKey(slice.first().firstOfWorkspace());

@@ -29,6 +29,7 @@ public final class LanePacker {
   private final Site site;
   private final Offers offers;
   private final Relocations relocations;
+  private final Crews crews;
   private final LaneLoads laneLoads;
   private final LaneNeed need;
   private final Map<Integer, Long> lastSpareMillis = new HashMap<>();
@@ -36,7 +37,13 @@ public final class LanePacker {
   private long judgedMillis;
 
   public LanePacker(
-      Site site, Offers offers, Relocations relocations, LaneLoads laneLoads, double callsPerLane) {
+      Site site,
+      Offers offers,
+      Relocations relocations,
+      Crews crews,
+      LaneLoads laneLoads,
+      double callsPerLane) {
+    this.crews = crews;
     this.site = site;
     this.offers = offers;
     this.relocations = relocations;
@@ -68,7 +75,7 @@ public final class LanePacker {
                 && need.isSpare(
                     elapsedMillis,
                     calls(),
-                    overloaded || keepsAHotWorkspace,
+                    overloaded || keepsAHotWorkspace || crews.servesAnOrder(),
                     own.replicas(),
                     own.recordBytes()));
     // The directory would take seconds to tell that a lane has opened.

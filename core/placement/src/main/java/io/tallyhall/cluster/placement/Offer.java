@@ -97,10 +97,11 @@ record Offer(
     return before(taker) + ofGiver(with) - ofGiver(taker);
   }
 
+  /** A spare lane takes only a slice, which keeps to the lanes of one number. */
   boolean suits(Load taker) {
     return (lead ? taker.canLead() : taker.takesFrom(giver))
         && !(lead && !urgent && taker.isClearlyLessSteadyThan(giver))
-        && !taker.spare()
+        && (terms != null || !taker.spare())
         && leavesRoomOn(taker)
         && !isBarredFrom(taker);
   }

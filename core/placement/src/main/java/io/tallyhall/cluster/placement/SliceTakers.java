@@ -92,11 +92,12 @@ final class SliceTakers {
     // A spread that nothing needs makes no taker fuller than its giver.
     double ownWork = own.price() * framePerCall(own.led());
     double share = need == Need.CHOICE ? Math.min(share(own), ownWork) : share(own);
+    double part = Math.min(most, crew.mostWidth());
     Offer offer =
         offers
             .of(slice, true, true, Offer.Reason.BALANCE, own)
-            .upTo(need == Need.CHOICE ? share : Double.MAX_VALUE);
-    double part = Math.min(most, crew.mostWidth());
+            .upTo(need == Need.CHOICE ? share : Double.MAX_VALUE)
+            .as(crew.terms(slice, part, need));
     Predicate<MemberLoad> fits = node -> widthWith(slice, node) <= part;
     Predicate<MemberLoad> hasRoom =
         node -> offer.after(node.load()) <= share && fitness.isQuick(node.load());
@@ -113,7 +114,7 @@ final class SliceTakers {
         .filter(node -> offer.suits(node.load()) && !offers.seemsFull(node.member().id()))
         .filter(node -> widthWith(slice, node) <= most)
         .filter(node -> need != Need.CHOICE || hasRoom.test(node))
-        .filter(node -> need == Need.LOAD || isInThisLane(node))
+        .filter(node -> isInThisLane(node) || (need == Need.LOAD && !node.load().spare()))
         .filter(node -> lastResort || !fitness.isClearlyWorse(node.load(), own))
         .filter(node -> lastResort || hasOutgrownItsSet || fitness.isQuick(node.load()))
         .filter(node -> relocations.placeFor(node.member(), slice) != Peers.NOBODY)

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Request;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +64,28 @@ class PackedLanesTest extends NodesWithLanes {
 
     assertThat(lanesInUse()).as(cluster::describe).containsOnly(1L);
     assertHealthy(3);
+  }
+
+  @Test
+  void aWorkspaceInAnyLaneGetsTheServersThatWereOrderedAndKeepsThem() {
+    lanes = 2;
+    start(3);
+    cluster.addMachine().start();
+    cluster.addMachine().start();
+    assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
+    world.runFor(6 * SECOND);
+    List<String> workspaces = List.of("w0", "w1", "w2", "w3", "w4");
+
+    workspaces.forEach(
+        name -> admin(new AdminRequest.Split(name, 5, null, 0, 5), AdminReply.Ranges.class));
+    load(LIGHT, 20);
+
+    for (String name : workspaces) {
+      assertThat(admin(new AdminRequest.ListRanges(name), AdminReply.Ranges.class).ranges())
+          .map(AdminReply.RangeInfo::leader)
+          .as(name)
+          .doesNotHaveDuplicates();
+    }
   }
 
   @Test
