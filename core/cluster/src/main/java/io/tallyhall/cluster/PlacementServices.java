@@ -98,6 +98,7 @@ final class PlacementServices {
             relocations,
             regrouper,
             splitter,
+            tolerance,
             base.finder);
     var balancer =
         new Balancer(

@@ -21,6 +21,7 @@ final class BusyFleet {
   static final String HOT = "hot";
   static final double HOT_RATE = 130_000;
 
+  private static final int HOT_CALLERS = 200;
   private static final double RATE_OF_A_NODE = 12_000;
   private static final long STEP_MILLIS = 20;
 
@@ -37,6 +38,7 @@ final class BusyFleet {
 
   private final Map<TestNode, Capacity> capacities = new LinkedHashMap<>();
   private final Map<Long, List<Long>> members = new HashMap<>();
+  private double scale = 1;
 
   /** Equal machines in three zones, with the hot workspace pinned to one range. */
   BusyFleet(int nodes, long seed) {
@@ -55,7 +57,7 @@ final class BusyFleet {
     cluster.startAll();
     cluster.admin(
         cluster.node("n1"), new AdminRequest.Split(HOT, 1, true, 0), AdminReply.Ranges.class);
-    cluster.demand.giveOwnCallers(HOT, 200);
+    cluster.demand.giveOwnCallers(HOT, HOT_CALLERS);
   }
 
   /** The slowest machine takes twice as long as the quickest, and one in 24 loses half its time. */
@@ -67,6 +69,15 @@ final class BusyFleet {
     return this;
   }
 
+  /** That many times the load and the callers, as with {@code bench --scale}. */
+  BusyFleet scaled(double times) {
+    scale = times;
+    cluster.demand.giveOwnCallers(HOT, (int) (times * HOT_CALLERS));
+    cluster.demand.shared =
+        new FakeDemand.Callers("", (int) (times * cluster.demand.shared.count()));
+    return this;
+  }
+
   Capacity capacity(TestNode node) {
     return capacities.get(node);
   }
@@ -74,7 +85,7 @@ final class BusyFleet {
   /** Raises the load from a tenth over 20 s. */
   BusyFleet rampUp() {
     for (int second = 1; second <= 20; second++) {
-      double share = 0.1 + 0.9 * second / 20;
+      double share = scale * (0.1 + 0.9 * second / 20);
       cluster.demand.setSkewed(200 * capacities.size(), share * RATE_OF_A_NODE * capacities.size());
       cluster.demand.set(HOT, share * HOT_RATE, 0);
       run(1);

@@ -22,7 +22,7 @@ final class FakeDemand {
   /** The connections that send a workspace's requests; those of "" send all the others'. */
   record Callers(String workspace, int count) {}
 
-  private static final Callers SHARED = new Callers("", 528);
+  Callers shared = new Callers("", 528);
 
   long nodeCapacityBytes = 1L << 50;
 
@@ -74,8 +74,8 @@ final class FakeDemand {
   Callers callers(Bounds bounds) {
     long workspace = bounds.first().workspace();
     return workspace == bounds.last().workspace()
-        ? ownCallers.getOrDefault(workspace, SHARED)
-        : SHARED;
+        ? ownCallers.getOrDefault(workspace, shared)
+        : shared;
   }
 
   double rate(Bounds bounds) {

@@ -1,9 +1,12 @@
 package io.tallyhall.cluster;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -11,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A hot workspace among nodes that are nearly full. With {@code -Dnodes=200 -Dseeds=100} it gives
@@ -60,7 +62,7 @@ class FullFleetTest {
     BusyFleet fleet = new BusyFleet(24, 1).rampUp().run(20);
     TestNode leader = fleet.cluster.leaderOf(Position.home(BusyFleet.HOT)).orElseThrow();
     int before = leader.cluster.load().leaders();
-    fleet.split(32);
+    fleet.spread(32, 16);
 
     for (int second = 0; second < 10; second++) {
       fleet.run(1);
@@ -68,6 +70,34 @@ class FullFleetTest {
     }
     assertThat(fleet.hotRanges()).hasSize(32);
     assertThat(fleet.hotLeaders()).isGreaterThanOrEqualTo(16);
+  }
+
+  @Test
+  void aSplitInABusyFleetCopiesNothing() {
+    BusyFleet fleet = new BusyFleet(24, 1).rampUp().run(20);
+    List<Long> crew = fleet.hotRanges().getFirst().voters();
+    int copies = fleet.copies;
+
+    fleet.split(32).run(15);
+
+    assertThat(fleet.hotRanges().stream().collect(groupingBy(RangeDescriptor::leader, counting())))
+        .containsOnlyKeys(crew)
+        .allSatisfy((_, slices) -> assertThat(slices).isBetween(10L, 11L));
+    assertThat(fleet.copies).isEqualTo(copies);
+  }
+
+  /** These machines are nearly full before the split, as real ones are at that load. */
+  @Test
+  void aSplitAtTwiceTheLoadOverloadsNoServer() {
+    BusyFleet fleet = new BusyFleet(24, 2).withUnequalMachines().scaled(2);
+    for (TestNode node : fleet.cluster.nodes) {
+      node.cluster.resources().setIoThreads(2);
+      fleet.capacity(node).slowness *= 0.7;
+    }
+
+    fleet.rampUp().run(20).split(32).run(25);
+
+    assertThat(fleet.worstMillis(40)).isLessThan(300);
   }
 
   @Test
@@ -124,18 +154,15 @@ class FullFleetTest {
     fleet.rampUp().run(20);
     assertThat(slow.ranges.ledRate()).isLessThan(3_000);
 
-    fleet.split(32);
+    fleet.spread(32, 16);
     for (int second = 0; second < 20; second++) {
       assertThat(fleet.run(1).hotRanges()).noneMatch(slice -> slice.leader() == slow.id());
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a taker keeps its slice, whatever its price",
-      withExceptions = AssertionError.class)
   void aTakerThatTurnsSlowLosesItsSlice() {
-    BusyFleet fleet = new BusyFleet(12, 1).rampUp().split(32).run(15);
+    BusyFleet fleet = new BusyFleet(24, 1).rampUp().spread(32, 16).run(15);
     List<TestNode> crew = hotNodes(fleet);
     TestNode taker =
         fleet.cluster.nodes.stream()
@@ -146,6 +173,19 @@ class FullFleetTest {
     fleet.capacity(taker).slowness = 1.7;
 
     assertThat(leadsASlice(fleet.run(15), taker)).as("it still leads a slice").isFalse();
+  }
+
+  @Test
+  void aMemberOfTheCrewThatTurnsSlowLosesItsSlicesForGood() {
+    BusyFleet fleet = new BusyFleet(12, 1).rampUp().split(32).run(15);
+    TestNode member = fleet.cluster.leaderOf(Position.home(BusyFleet.HOT)).orElseThrow();
+
+    fleet.capacity(member).slowness = 1.7;
+    fleet.run(10);
+
+    for (int second = 0; second < 40; second++) {
+      assertThat(leadsASlice(fleet.run(1), member)).as("second %d", second).isFalse();
+    }
   }
 
   @Test

@@ -27,6 +27,20 @@ class HotLeaderTest {
   }
 
   @Test
+  void aQuickLeaderWhosePriceRisesToAUsualOneForAMomentStays() {
+    BusyFleet fleet = new BusyFleet(12, 1);
+    TestNode leader = leader(fleet);
+    fleet.capacity(leader).slowness = 0.6;
+    fleet.capacity(aFollower(fleet)).slowness = 0.6;
+    fleet.rampUp().run(10);
+
+    fleet.capacity(leader).slowness = 1.3;
+    assertLedFor(3, leader, fleet);
+    fleet.capacity(leader).slowness = 0.6;
+    assertLedFor(10, leader, fleet);
+  }
+
+  @Test
   void aRangeThatAnyServerCanLeadStays() {
     BusyFleet fleet = new BusyFleet(12, 1);
     TestNode leader = leader(fleet);

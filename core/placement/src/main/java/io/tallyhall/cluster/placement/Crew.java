@@ -20,6 +20,7 @@ import java.util.Optional;
  * @param ordered the servers that an operator has asked for; 0 if none has
  * @param kept whether an operator has split it
  * @param fairRate with this many requests a second, it has earned a replica set to itself
+ * @param amongIdleServers whether other workspaces leave a mean server most of its time
  */
 record Crew(
     Position home,
@@ -28,7 +29,8 @@ record Crew(
     int voters,
     int ordered,
     boolean kept,
-    double fairRate) {
+    double fairRate,
+    boolean amongIdleServers) {
   /** Widths that differ by less are equal. */
   static final double ROUNDING = 1e-6;
 
@@ -111,13 +113,16 @@ record Crew(
     return 1.0 / servers() + ROUNDING;
   }
 
-  /** Of a server that leads that much of it. */
+  /**
+   * Of a server that leads that much of it. Calls that share a frame in a crew each take their own
+   * in a thin spread, so a busy cluster spreads no further than it must.
+   */
   Need needAt(double width) {
     int needed = Math.max(ordered, serversForLoad());
     if (!isWide()) {
       return Need.NONE;
     } else if (needed <= voters || width <= 1.0 / needed + ROUNDING) {
-      return Need.CHOICE;
+      return amongIdleServers ? Need.CHOICE : Need.NONE;
     }
     return hasOutgrownItsSet() ? Need.LOAD : Need.ORDER;
   }

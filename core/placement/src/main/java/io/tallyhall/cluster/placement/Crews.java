@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
+import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.Traffic;
 import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.placement.BalancePlanner.Way;
@@ -25,10 +26,14 @@ import java.util.function.Function;
  * few servers as it needs ({@link Crew}), and balancing moves the other ranges around them.
  */
 public final class Crews implements Splitter.Dealing {
+  /** Of a mean node's capacity. With more other work, a thin spread only lengthens the waits. */
+  private static final double IDLE = 1 / 3.0;
+
   private final Site site;
   private final SharedSettingsCache sharedSettings;
   private final Parts parts;
   private final MoveRequester moveRequester;
+  private final OwnPrice ownPrice;
   private final SliceDealer dealer;
   private final CrewKeeper keeper;
   private final Soon nextStep;
@@ -48,12 +53,16 @@ public final class Crews implements Splitter.Dealing {
       Relocations relocations,
       Regrouper regrouper,
       Splitter splitter,
+      Tolerance tolerance,
       RouteFinder finder) {
     this.site = site;
     this.sharedSettings = sharedSettings;
     this.parts = parts;
     this.moveRequester = moveRequester;
-    this.dealer = new SliceDealer(site, parts, offers, handover, relocations, regrouper, splitter);
+    this.ownPrice = new OwnPrice(site, parts);
+    this.dealer =
+        new SliceDealer(
+            site, parts, offers, handover, relocations, regrouper, splitter, tolerance, ownPrice);
     this.keeper = new CrewKeeper(site, offers, moveRequester, relocations, finder);
     this.nextStep = new Soon(site.timers(), this::stepAgain);
     splitter.dealBy(this);
@@ -62,6 +71,7 @@ public final class Crews implements Splitter.Dealing {
   /** Returns whether this node wants to hear of more nodes. */
   boolean tick(boolean enabled) {
     active = enabled;
+    ownPrice.tick();
     Set<Position> homes = new TreeSet<>(crews.keySet());
     for (ReplicaView view : site.meter().inFocus()) {
       Bounds bounds = view.bounds();
@@ -133,21 +143,32 @@ public final class Crews implements Splitter.Dealing {
     int voters = slices.stream().mapToInt(slice -> slice.voters().size()).min().orElse(1);
     // No more crews than fit in the cluster; in a small one, the workspace with most of the load.
     double shares = Math.min(voters, site.peerLoads().overview().members() / 2.0);
+    Traffic whole = traffic.apply(slices);
     var crew =
         new Crew(
             home,
             slices,
-            traffic.apply(slices),
+            whole,
             Math.max(1, voters),
             sharedSettings.serversOf(home),
             sharedSettings.wasSplitByAnOperator(home),
-            shares * site.peerLoads().mean(site.meter().actual()).led());
+            shares * site.peerLoads().mean(site.meter().actual()).led(),
+            isIdleBeside(whole));
     if (!slices.isEmpty() && crew.isInForce()) {
       crews.put(home, crew);
     } else {
       crews.remove(home);
     }
     return crew;
+  }
+
+  /** By the directory's means, since the few nodes that this one knows include the hot ones. */
+  private boolean isIdleBeside(Traffic workspace) {
+    PeerLoads.Overview cluster = site.peerLoads().overview();
+    double otherRate = cluster.meanLed() - workspace.rate() * Crew.evenPart(site);
+    double price = site.peerLoads().usualPrice(site.meter().actual().price());
+    double otherCost = Math.min(cluster.meanCost(), price * SliceTakers.framePerCall(otherRate));
+    return otherCost <= IDLE * SliceTakers.capacity(site);
   }
 
   /**
@@ -189,33 +210,41 @@ public final class Crews implements Splitter.Dealing {
             .sorted(Comparator.comparingDouble(crew -> -crew.traffic().rate()))
             .toList();
     Set<Position> hot = new HashSet<>();
-    Set<Position> homesHere = new HashSet<>();
+    Set<Position> warm = new HashSet<>();
+    boolean crowded = false;
     boolean wanting = false;
     double standby = 0;
     for (Crew crew : hottestFirst) {
-      boolean isMember = crew.isWarm() && !crew.isWide() && crew.homeReplica().isPresent();
+      boolean isMember = crew.isWarm() && crew.homeReplica().isPresent();
       standby += isMember ? standbyFor(crew) : 0;
       if (active) {
         wanting |= dealer.step(crew, !sharedSettings.isPinned(crew.bounds()), nextStep);
       }
       if (active && crew.isHot()) {
         hot.add(crew.home());
-        wanting |= keeper.step(crew, !homesHere.isEmpty(), nextStep);
+        wanting |= keeper.step(crew, crowded, nextStep);
       }
-      if (isMember) {
-        homesHere.add(crew.home());
+      if (crew.isWarm()) {
+        warm.add(crew.home());
       }
+      crowded |= isMember && !crew.isWide();
     }
     dealer.tick(crews.keySet());
     keeper.tick(hot);
-    site.meter().setCrews(homesHere, standby);
+    site.meter().setCrews(warm, standby);
     return wanting;
   }
 
-  /** Home's replicas keep room to lead all that they hold, so they give away their other ranges. */
+  /**
+   * Home's replicas keep room to lead the workspace, so they give away their other ranges. Once it
+   * is wide that goes for what has not left them, or for an equal part of it if more will leave.
+   */
   private static double standbyFor(Crew crew) {
     double led =
         crew.slices().stream().filter(ReplicaView::serving).mapToDouble(Crew::widthOf).sum();
-    return Math.max(0, crew.part(1).leading() - crew.part(led).leading());
+    double held = crew.slices().stream().mapToDouble(Crew::widthOf).sum();
+    boolean spreads = crew.amongIdleServers() || crew.ordered() > crew.voters();
+    double kept = !crew.isWide() ? 1 : spreads ? held / crew.voters() : held;
+    return Math.max(0, crew.part(kept).leading() - crew.part(led).leading());
   }
 }

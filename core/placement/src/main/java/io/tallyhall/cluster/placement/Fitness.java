@@ -31,6 +31,13 @@ record Fitness(double usualPrice) {
     return !isPoor(node) && node.price() <= ALIKE * usualPrice;
   }
 
+  /**
+   * Its calls would be a spread workspace's tail. Far enough from quick that no drift spans both.
+   */
+  boolean isDear(Load node) {
+    return node.price() > DEARER * usualPrice;
+  }
+
   /** The quicker half of the machines are good enough. */
   boolean isFarDearer(Load node, Load other) {
     return node.price() >= usualPrice && node.price() > FAR_DEARER * other.price();

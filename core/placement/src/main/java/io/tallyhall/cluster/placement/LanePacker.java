@@ -43,10 +43,10 @@ public final class LanePacker {
       Crews crews,
       LaneLoads laneLoads,
       double callsPerLane) {
-    this.crews = crews;
     this.site = site;
     this.offers = offers;
     this.relocations = relocations;
+    this.crews = crews;
     this.laneLoads = laneLoads;
     this.need = new LaneNeed(site.book().self().lane(), callsPerLane);
     this.judgedMillis = site.nowMillis();

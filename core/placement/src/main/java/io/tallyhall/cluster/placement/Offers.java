@@ -193,7 +193,7 @@ public final class Offers {
         || (isBeingRebuilt(load) && offer.lead() && !offer.urgent() && !offer.isNeeded())
         || (offer.replica()
             && site.meter().arriving() >= ARRIVALS_AT_ONCE + (offer.isNeeded() ? 1 : 0))
-        || (offer.terms() != null && !parts.admits(offer.terms()))
+        || (offer.terms() != null && !parts.admits(offer.terms(), offer.urgent()))
         || (offer.most() > 0 && !hasRoom(offer, load))) {
       return false;
     }
@@ -226,7 +226,7 @@ public final class Offers {
     return offer.suits(load)
         && offer.after(load) <= offer.most()
         && !tooCold
-        && (offer.replica() || !site.meter().isOverloaded() || isFarEmptierThanGiver(offer, load));
+        && (!offer.lead() || !site.meter().isOverloaded() || isFarEmptierThanGiver(offer, load));
   }
 
   /** Among overloaded nodes, the leads would otherwise stay wherever they happen to be. */

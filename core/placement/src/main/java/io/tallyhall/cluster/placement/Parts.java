@@ -51,6 +51,7 @@ public final class Parts {
   private final Map<Long, Promise> promises = new HashMap<>();
   private final Map<Holder, Heard> heard = new HashMap<>();
   private long swampedMillis = Long.MIN_VALUE;
+  private boolean tooDear;
 
   public Parts(Site site) {
     this.site = site;
@@ -112,8 +113,14 @@ public final class Parts {
     swampedMillis = site.nowMillis();
   }
 
-  boolean admits(Terms terms) {
+  /** It has given up a slice for its price, and so takes none until it is quick. */
+  void setTooDear(boolean dear) {
+    tooDear = dear;
+  }
+
+  boolean admits(Terms terms, boolean urgent) {
     return swampedMillis < site.nowMillis() - RECOVERY_MILLIS
+        && (urgent || !tooDear)
         && standing(terms.home()).width() + terms.width() <= terms.most();
   }
 

@@ -70,6 +70,8 @@ final class SliceDealer {
   private final Relocations relocations;
   private final Regrouper regrouper;
   private final Splitter splitter;
+  private final Tolerance tolerance;
+  private final OwnPrice ownPrice;
 
   /** When each workspace's excess will have lasted long enough for a copy, or the last began. */
   private final Map<Position, Long> dueMillis = new HashMap<>();
@@ -87,7 +89,9 @@ final class SliceDealer {
       LeadershipTransfer handover,
       Relocations relocations,
       Regrouper regrouper,
-      Splitter splitter) {
+      Splitter splitter,
+      Tolerance tolerance,
+      OwnPrice ownPrice) {
     this.site = site;
     this.parts = parts;
     this.offers = offers;
@@ -95,6 +99,8 @@ final class SliceDealer {
     this.relocations = relocations;
     this.regrouper = regrouper;
     this.splitter = splitter;
+    this.tolerance = tolerance;
+    this.ownPrice = ownPrice;
     this.roomyMillis = site.nowMillis();
   }
 
@@ -152,6 +158,8 @@ final class SliceDealer {
     waiting.remove(crew.home());
     if (leaveToAQuickerFollower(crew, takers, movable, next)) {
       return false;
+    } else if (leaveToAQuickMachine(crew, takers, movable)) {
+      return true;
     } else if (crew.isUnsplit() || (own <= crew.mostWidth() && !swamped)) {
       dueMillis.remove(crew.home());
       return false;
@@ -195,7 +203,7 @@ final class SliceDealer {
     Optional<Copy> copy =
         copied.flatMap(it -> takers.copyOf(it, need, part, urge.takesAnyMachine()));
     boolean mayCopy =
-        copy.isPresent() && urge.isDue() && relocations.underWay() < copiesAtOnce(crew);
+        copy.isPresent() && urge.isDue() && relocations.underWay() < copiesAtOnce(crew, copy.get());
     // Slices that gather here would slow this node, so only one waits for a better taker.
     boolean gather = gentle && slices.size() > 1;
     boolean sparesFollowers =
@@ -227,7 +235,11 @@ final class SliceDealer {
   }
 
   /** Copies slow a busy node's calls, so they are hurried only if its set cannot go on. */
-  private static int copiesAtOnce(Crew crew) {
+  private static int copiesAtOnce(Crew crew, Copy next) {
+    if (next.isBusy() && crew.hasOutgrownItsSet()) {
+      // Each one adds to a full cluster's work, and this node may have recovered before the next.
+      return 1;
+    }
     return crew.isWarm() && !crew.hasOutgrownItsSet() ? GENTLE_COPIES_AT_ONCE : COPIES_AT_ONCE;
   }
 
@@ -250,7 +262,8 @@ final class SliceDealer {
     }
     // Need that shows just after a split is what the split was made for.
     long bytes = site.meter().sizes().of(slice.group());
-    long patience = site.meter().hasJustSliced() ? 0 : Balancer.patienceMillis(bytes);
+    long forDrift = need == Need.CHOICE ? tolerance.driftPatienceMillis(now) : 0;
+    long patience = site.meter().hasJustSliced() ? 0 : Balancer.patienceMillis(bytes) + forDrift;
     return now - dueMillis.merge(crew.home(), now + patience, Math::min);
   }
 
@@ -290,6 +303,10 @@ final class SliceDealer {
     }
     Fitness fitness = Fitness.at(site);
     Load own = site.meter().actual();
+    boolean mayBeSelfMade = !fitness.isPoor(own) && ownPrice.hasJustRisen();
+    if (mayBeSelfMade || !(crew.isUnsplit() || fitness.isDear(own))) {
+      return false;
+    }
     return handOver(
         crew,
         takers,
@@ -297,6 +314,46 @@ final class SliceDealer {
         ANY_PART,
         (_, node) -> fitness.isFarDearer(own, node.load()) ? own.fullness() : SliceTakers.NO_ROOM,
         then);
+  }
+
+  /**
+   * Any one leader of a spread workspace has enough of its calls to be its tail. So a dear machine
+   * gives up a slice in each tick.
+   */
+  private boolean leaveToAQuickMachine(Crew crew, SliceTakers takers, List<ReplicaView> movable) {
+    long dearMillis = ownPrice.dearMillis();
+    if (!crew.isWide()
+        || !crew.isWarm()
+        || dearMillis < 0
+        || offers.count() > 0
+        || movable.isEmpty()) {
+      return false;
+    }
+    Fitness fitness = Fitness.at(site);
+    double most = crew.ordered() > 1 ? 1.0 / crew.ordered() + Crew.ROUNDING : ANY_PART;
+    // Balancing keeps all equally full, so no slice could leave if its own work counted.
+    ToDoubleBiFunction<Offer, MemberLoad> room =
+        (offer, node) ->
+            fitness.isQuick(node.load())
+                ? Math.max(offer.giver().fullness(), tolerance.ceiling(true))
+                    + node.load().price() * offer.traffic().leading()
+                : SliceTakers.NO_ROOM;
+    Runnable left = () -> parts.setTooDear(crew.ordered() <= 1);
+    if (handOver(crew, takers, movable, most, room, left)) {
+      return true;
+    }
+    Need need = crew.ordered() > 1 ? Need.ORDER : Need.CHOICE;
+    Optional<Copy> copy =
+        movable.stream()
+            .filter(slice -> !Crew.isHome(slice) && relocations.isHealthy(slice))
+            .findFirst()
+            .filter(
+                slice ->
+                    dearMillis >= Balancer.patienceMillis(site.meter().sizes().of(slice.group())))
+            .filter(_ -> relocations.underWay() == 0)
+            .flatMap(slice -> takers.copyOf(slice, need, most, false));
+    copy.ifPresent(it -> begin(it, left));
+    return copy.isPresent();
   }
 
   /** {@code room} gives the highest {@link Offer#after} at which a follower may take a slice. */

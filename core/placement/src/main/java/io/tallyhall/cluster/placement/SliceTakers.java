@@ -18,13 +18,20 @@ final class SliceTakers {
    *
    * @param from the voter whose place the taker gets
    * @param hasRoom the taker stays within its share of the cluster's work
+   * @param isBusy the taker's other work leaves it little time to spare
    */
-  record Copy(MemberLoad taker, long from, Offer offer, boolean hasRoom) {}
+  record Copy(MemberLoad taker, long from, Offer offer, boolean hasRoom, boolean isBusy) {}
 
   static final double NO_ROOM = -1;
 
   /** Of a node's capacity. */
   private static final double ROOMY = 0.75;
+
+  /** Of its share. A follower with no more other work counts as emptied. */
+  private static final double EMPTIED = 0.25;
+
+  /** A small server's waits grow from this fullness on, however many I/O threads share it. */
+  private static final double LEAST_CAPACITY = 22_000;
 
   private final Site site;
   private final Parts parts;
@@ -57,7 +64,11 @@ final class SliceTakers {
         .filter(node -> slice.voters().contains(node.member().id()))
         .filter(node -> widthWith(slice, node) <= most)
         .filter(node -> node.load().canLead() && !node.load().isClearlyLessSteadyThan(own))
-        .filter(node -> crew.ordered() > 1 || !fitness.isClearlyWorse(node.load(), own))
+        .filter(
+            node ->
+                crew.ordered() > 1
+                    || !fitness.isDear(node.load())
+                    || !fitness.isClearlyWorse(node.load(), own))
         .sorted(Comparator.comparingDouble(node -> widthWith(slice, node)));
   }
 
@@ -73,12 +84,13 @@ final class SliceTakers {
       return load.price() * ((1 + Tolerance.SHARE) * work + offer.traffic().leading());
     }
     double share = share(offer.giver());
-    double otherWork =
-        load.leading() - framePerCall(crew.part(widths.of(follower.member().id())).rate());
-    if (need != Need.CHOICE || load.price() * otherWork <= share / 2) {
+    Fitness fitness = Fitness.at(site);
+    if (fitness.isDear(load) && !offer.urgent() && crew.ordered() <= 1) {
+      return NO_ROOM;
+    } else if (need != Need.CHOICE || otherCost(follower) <= EMPTIED * share) {
       return Double.MAX_VALUE;
     }
-    return Fitness.at(site).isQuick(load) ? share : NO_ROOM;
+    return fitness.isQuick(load) ? share : NO_ROOM;
   }
 
   /**
@@ -89,15 +101,22 @@ final class SliceTakers {
   Optional<Copy> copyOf(ReplicaView slice, Need need, double most, boolean lastResort) {
     Load own = site.meter().expected();
     Fitness fitness = Fitness.at(site);
-    // A spread that nothing needs makes no taker fuller than its giver.
-    double ownWork = own.price() * framePerCall(own.led());
-    double share = need == Need.CHOICE ? Math.min(share(own), ownWork) : share(own);
+    // A spread that nothing needs makes no taker fuller than a fit giver, and fills none.
+    double ownWork = fitness.isDear(own) ? Double.MAX_VALUE : own.price() * framePerCall(own.led());
+    double unfilled = capacity(site);
+    double share =
+        need == Need.CHOICE ? Math.min(share(own), Math.min(ownWork, unfilled)) : share(own);
     double part = Math.min(most, crew.mostWidth());
     Offer offer =
-        offers
-            .of(slice, true, true, Offer.Reason.BALANCE, own)
-            .upTo(need == Need.CHOICE ? share : Double.MAX_VALUE)
-            .as(crew.terms(slice, part, need));
+        offers.of(slice, true, true, Offer.Reason.BALANCE, own).as(crew.terms(slice, part, need));
+    double asFull = Math.max(site.meter().actual().fullness(), ROOMY * site.meter().capacity());
+    ToDoubleFunction<MemberLoad> room =
+        node ->
+            switch (need) {
+              case LOAD -> roomUnderLoad(node, asFull);
+              case ORDER -> Double.MAX_VALUE;
+              case CHOICE, NONE -> share;
+            };
     Predicate<MemberLoad> fits = node -> widthWith(slice, node) <= part;
     Predicate<MemberLoad> hasRoom =
         node -> offer.after(node.load()) <= share && fitness.isQuick(node.load());
@@ -113,6 +132,7 @@ final class SliceTakers {
     return offers.takers().stream()
         .filter(node -> offer.suits(node.load()) && !offers.seemsFull(node.member().id()))
         .filter(node -> widthWith(slice, node) <= most)
+        .filter(node -> offer.after(node.load()) <= room.applyAsDouble(node))
         .filter(node -> need != Need.CHOICE || hasRoom.test(node))
         .filter(node -> isInThisLane(node) || (need == Need.LOAD && !node.load().spare()))
         .filter(node -> lastResort || !fitness.isClearlyWorse(node.load(), own))
@@ -129,8 +149,11 @@ final class SliceTakers {
                 new Copy(
                     taker,
                     relocations.placeFor(taker.member(), slice),
-                    offer.as(crew.terms(slice, fits.test(taker) ? part : most, need)),
-                    hasRoom.test(taker)));
+                    offer
+                        .upTo(room.applyAsDouble(taker))
+                        .as(crew.terms(slice, fits.test(taker) ? part : most, need)),
+                    hasRoom.test(taker),
+                    otherCost(taker) > ROOMY * unfilled));
   }
 
   /**
@@ -149,8 +172,28 @@ final class SliceTakers {
     return Math.max((1 + Tolerance.SHARE) * mean, ROOMY * site.meter().capacity());
   }
 
+  /**
+   * A slice costs a new leader a frame for each call, and saves this node hardly any. So in a full
+   * cluster a spread only adds to the load, and must wait until this node is by far the fuller.
+   */
+  private double roomUnderLoad(MemberLoad node, double ownFullness) {
+    Traffic part = crew.part(widths.of(node.member().id()));
+    boolean framesOnlyGrowFuller = part.leading() < framePerCall(part.rate());
+    return framesOnlyGrowFuller ? Double.MAX_VALUE : ownFullness - otherCost(node) / 2;
+  }
+
+  /** Of the other workspaces that it leads. */
+  private double otherCost(MemberLoad node) {
+    Traffic part = crew.part(widths.of(node.member().id()));
+    return node.load().price() * Math.max(0, node.load().leading() - part.leading());
+  }
+
+  static double capacity(Site site) {
+    return Math.max(LEAST_CAPACITY, site.meter().capacity());
+  }
+
   /** The work of leading that rate if no calls share a frame. */
-  private static double framePerCall(double rate) {
+  static double framePerCall(double rate) {
     return new Traffic(rate, 0, 0).leading();
   }
 

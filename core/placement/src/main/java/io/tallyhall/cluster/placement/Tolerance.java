@@ -32,6 +32,9 @@ public final class Tolerance {
   /** The means fall this slowly with the load, so a lull does not undo a good layout. */
   private static final double PEAK_HALF_LIFE_MILLIS = 10_000;
 
+  /** A drift of a price seldom lasts as long. */
+  private static final long DRIFT_MILLIS = 60_000;
+
   private static final double GAP_WHILE_MOVING = 0.7;
   private static final long REST_AFTER_MILLIS = 3_000;
 
@@ -47,6 +50,11 @@ public final class Tolerance {
 
   private int knownMembers;
   private long tickedMillis;
+
+  /** The mean rate of a node when that last changed by a share, and the time of that. */
+  private double steadyLed;
+
+  private long steadySinceMillis;
   private long handedOverMillis = Long.MIN_VALUE;
   private long copiedMillis = Long.MIN_VALUE;
 
@@ -66,6 +74,10 @@ public final class Tolerance {
     meanCost = Math.max(meanCost * decay, mean.cost());
     meanLed = Math.max(meanLed * decay, mean.led());
     tickedMillis = now;
+    if (Math.abs(meanLed - steadyLed) >= SHARE * steadyLed) {
+      steadyLed = meanLed;
+      steadySinceMillis = now;
+    }
     watchForMoves(own);
     DoubleSummaryStatistics prices =
         lastLoads.values().stream().mapToDouble(Load::price).summaryStatistics();
@@ -98,6 +110,21 @@ public final class Tolerance {
     int drifts = lastOwn.priced() ? (atRest ? 1 : 0) + (copying ? 1 : 0) : 0;
     return ofCounts
         + (lead ? drifts * Math.min(PRICE_NOISE, priceSpread) * mean(true) : storedSpread());
+  }
+
+  /** A gap that is this much wider than the tolerated one may still come from drifting prices. */
+  double drift() {
+    return lastOwn.priced() ? 2 * Math.min(PRICE_NOISE, priceSpread) * mean(true) : 0;
+  }
+
+  /**
+   * How much longer a copy waits if a drift may be its only reason. A layout that has long carried
+   * this load is probably right, but one that the load has just outgrown is not.
+   */
+  long driftPatienceMillis(long wantedSinceMillis) {
+    return drift() == 0 || site.meter().isOverloaded()
+        ? 0
+        : Math.clamp(wantedSinceMillis - steadySinceMillis, 0, DRIFT_MILLIS);
   }
 
   /** How much more than others a set of quick machines rightly stores, since it leads more. */
