@@ -44,7 +44,8 @@ __attribute__((constructor)) static void calibrate(void) {
 // Each TLS record came in a packet of its own, even if one late read takes several.
 static long packets_in(const unsigned char *bytes, ssize_t length) {
   long packets = 0;
-  for (ssize_t at = 0;
+  // A read of a caller's socket begins with the last byte of the record before.
+  for (ssize_t at = length > 1 && bytes[1] == TLS_DATA;
        at + TLS_HEADER <= length && bytes[at] == TLS_DATA && bytes[at + 1] == TLS_MAJOR;
        at += TLS_HEADER + (bytes[at + 3] << 8 | bytes[at + 4])) {
     packets++;
