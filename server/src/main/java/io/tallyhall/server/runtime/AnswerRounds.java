@@ -17,7 +17,7 @@ public final class AnswerRounds {
   public enum Hold {
     /** The longest beat. A call that needs the disk is as a rule answered a turn after the rest. */
     FOR_A_TURN(2),
-    /** The longest pace. A replay is answered a whole commit before the rest of its frame. */
+    /** The longest usual pace. A replay is answered a whole commit before the rest of its frame. */
     FOR_A_COMMIT(16),
     /** For news that no call waits for. */
     FOR_ANY_ANSWER(100);

@@ -46,6 +46,7 @@ final class FixedCapacityNode {
 
   private static final double COST_OF_A_POLL = 0.4;
 
+  final PacketThread io;
   Trouble trouble = Trouble.NONE;
 
   /** It is polled about its followers' ranges as much as they are about its own. */
@@ -67,14 +68,14 @@ final class FixedCapacityNode {
   private final Admission admission;
   private final RetrySchedule returns = new RetrySchedule();
   private final Backlog backlog = new Backlog(this::refuse);
-  private final List<Runnable> unread = new ArrayList<>();
   private double credit;
   private int connections;
 
   FixedCapacityNode(VirtualTime time, double decisionsPerMs) {
     this.time = time;
     this.decisionsPerMs = decisionsPerMs;
-    admission = new Admission(0, Admission.MOST_ROOM, () -> time.nanos() / 2);
+    io = new PacketThread(time);
+    admission = new Admission(0, Admission.MOST_ROOM, io::busyNanos);
   }
 
   Transport connect(Supplier<Router> caller) {
@@ -86,8 +87,7 @@ final class FixedCapacityNode {
     if (trouble == Trouble.FROZEN) {
       return;
     }
-    unread.forEach(Runnable::run);
-    unread.clear();
+    io.workForAMillisecond();
     if (trouble == Trouble.STALLED) {
       return;
     }
@@ -163,7 +163,7 @@ final class FixedCapacityNode {
         return;
       }
       boolean beginsFrame = requests.gathered.isEmpty();
-      requests.send(() -> unread.add(() -> read(beginsFrame, id, timeoutMs, request, position)));
+      requests.send(() -> io.add(() -> read(beginsFrame, id, timeoutMs, request, position)));
     }
 
     @Override
@@ -175,6 +175,7 @@ final class FixedCapacityNode {
       long now = time.nanos();
       admission.adapt(now);
       if (beginsFrame) {
+        io.payForAPacket();
         flow.frameRead(false);
       }
       if (callersAreOutdated && !hasGreeted) {
@@ -220,16 +221,25 @@ final class FixedCapacityNode {
 
     private void leave(
         long id, Admission.Place place, Answer answer, long cameNanos, long queuedNanos) {
-      if (trouble == Trouble.FROZEN) {
-        unread.add(() -> leave(id, place, answer, cameNanos, queuedNanos));
+      long decidedNanos = time.nanos();
+      Runnable tell =
+          () -> {
+            long backNanos = io.isCostly() ? time.nanos() - decidedNanos : 0;
+            admission.answered(place, answer, time.nanos() - cameNanos, queuedNanos + backNanos);
+            answer(id, answer);
+          };
+      if (trouble == Trouble.FROZEN || io.isCostly()) {
+        io.add(tell);
       } else {
-        admission.answered(place, answer, time.nanos() - cameNanos, queuedNanos);
-        answer(id, answer);
+        tell.run();
       }
     }
 
     private void answer(long id, Answer answer) {
       owed--;
+      if (answers.gathered.isEmpty()) {
+        io.payForAPacket();
+      }
       FlowControl orders = answers.gathered.isEmpty() ? flow.update() : null;
       if (orders != null) {
         answers.paceNanos = orders.paceMicros() * 1_000L;
