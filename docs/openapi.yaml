@@ -234,6 +234,10 @@ paths:
           in: query
           description: In place of `key_header`, for a random id that only the proxy knows.
           schema: { type: string }
+        - name: attempt_header
+          in: query
+          description: In place of both, for an id that the proxy never repeats. The node refunds as for a key of its own.
+          schema: { type: string }
         - name: quoted
           in: query
           description: Which of `workspace`, `subject` and `member` come in double quotes, with commas between. Quotes keep spaces at a name's ends.
@@ -267,6 +271,21 @@ paths:
                   - $ref: "#/components/schemas/Denied"
                   - $ref: "#/components/schemas/Refused"
         "429": { $ref: "#/components/responses/Denied" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/gate/attempt:
+    get:
+      operationId: gateAttempt
+      tags: [decisions]
+      summary: Make an id for a proxy that cannot
+      responses:
+        "200":
+          description: OK
+          headers:
+            Gate-Attempt: { description: A new id for `attempt_header`., schema: { type: string } }
+          content:
+            application/json:
+              schema: { type: object, required: [status], properties: { status: { const: ok } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
   /v1/batch:

@@ -109,6 +109,7 @@ def visit_decisions(tour: Tour) -> None:
     tour.decide("charge", "mismatch", key="a", amounts={"tokens": 2})
     tour.decide("charge", "denied", key="b", amounts={"tokens": 999})
     gate = {"Tallyhall-Workspace": tour.workspace.encode(), "Tallyhall-Meter": b"tokens"}
+    tour.call("gateAttempt", "ok")
     tour.call("gate", "allowed", **gate)
     tour.call("gate", "denied", deny=403, **gate | {"Tallyhall-Amount": b"999"})
     tour.decide("charge", "voided", key="c", amounts=one, finish_only=True)

@@ -22,6 +22,30 @@ static_resources:
                           time: "%EMIT_TIME%"
                           workspace: acme
                           refund: "%REQ(tallyhall-key)%"
+                  # It withdraws the charge of each request that got no answer from a node.
+                  - name: envoy.access_loggers.file
+                    filter:
+                      and_filter:
+                        filters:
+                          - response_flag_filter: { flags: [RLSE, DC, SI, DPE, DT] }
+                          - header_filter:
+                              header: { name: tallyhall-key, present_match: false }
+                          # Only a signed-in request has had its user's own id overwritten.
+                          - metadata_filter:
+                              match_if_key_not_found: false
+                              matcher:
+                                filter: envoy.filters.http.jwt_authn
+                                path: [{ key: user }, { key: sub }]
+                                value: { present_match: true }
+                    typed_config:
+                      "@type": type.googleapis.com/envoy.extensions.access_loggers.file.v3.FileAccessLog
+                      path: /var/log/envoy/tallyhall.log
+                      log_format:
+                        json_format:
+                          time: "%EMIT_TIME%"
+                          workspace: acme
+                          subject: "%DYNAMIC_METADATA(envoy.filters.http.jwt_authn:user:sub)%"
+                          withdraw: "%REQ(gate-attempt)%"
                   # It bills the amount that your application gives in the header Tallyhall-Tokens.
                   - name: envoy.access_loggers.file
                     typed_config:
@@ -49,6 +73,7 @@ static_resources:
                             - generic_key: { descriptor_key: meter, descriptor_value: requests }
                         - actions:
                             - generic_key: { descriptor_key: workspace, descriptor_value: acme }
+                            - request_headers: { descriptor_key: attempt, header_name: gate-attempt }
                             - metadata:
                                 descriptor_key: subject
                                 metadata_key:
@@ -59,7 +84,11 @@ static_resources:
                     typed_config:
                       "@type": type.googleapis.com/envoy.extensions.filters.http.header_mutation.v3.HeaderMutation
                       mutations:
-                        request_mutations: [{ remove: tallyhall-key }]
+                        request_mutations:
+                          - remove: tallyhall-key
+                          - append:
+                              header: { key: gate-attempt, value: "%UNIQUE_ID%" }
+                              append_action: OVERWRITE_IF_EXISTS_OR_ADD
                   - name: envoy.filters.http.jwt_authn
                     typed_config:
                       "@type": type.googleapis.com/envoy.extensions.filters.http.jwt_authn.v3.JwtAuthentication

@@ -5,7 +5,7 @@ accessLog:
   filePath: /var/log/traefik/tallyhall.log
   format: json
   filters:
-    statusCodes: ["429"]
+    statusCodes: ["429", "499-599"]
   fields:
     defaultMode: drop
     names:
@@ -17,6 +17,9 @@ accessLog:
       defaultMode: drop
       names:
         Tallyhall-Workspace: keep
+        Tallyhall-Subject: keep
         Tallyhall-Key: keep
+        Gate-Attempt: keep
+        Tallyhall-Asked: keep
         Tallyhall-Served: keep
         X-Retry-In: keep

@@ -15,6 +15,7 @@ http:
       middlewares:
         - application-is-up
         - name-the-charge
+        - name-the-attempt
         - charge
         - hide-the-token
         - try-again-if-unsent
@@ -40,20 +41,35 @@ http:
       headers:
         customRequestHeaders:
           Authorization: Bearer YOUR_DECIDE_TOKEN
+          Gate-Attempt: ""
           Tallyhall-Workspace: acme
           Tallyhall-Key: ""
           Tallyhall-Member: ""
           Tallyhall-Meter: requests
           Tallyhall-Amount: "1"
+        # It shows in the log that those headers are not a user's.
+        customResponseHeaders:
+          Tallyhall-Asked: "true"
+
+    # Traefik makes no id of its own. If the charge's answer is lost, the log has this one, and
+    # `tallyhall bill-log` withdraws the charge.
+    name-the-attempt:
+      forwardAuth:
+        # A name for all ready nodes, such as the chart's service. It must be in their certificate.
+        address: https://tallyhall.internal:7400/v1/gate/attempt
+        tls:
+          ca: /etc/tallyhall/ca.pem
+        authRequestHeaders: [Authorization]
+        authResponseHeaders: [Gate-Attempt]
 
     charge:
       forwardAuth:
-        # A name for all ready nodes, such as the chart's service. It must be in their certificate.
-        address: https://tallyhall.internal:7400/v1/gate
+        address: https://tallyhall.internal:7400/v1/gate?attempt_header=Gate-Attempt
         tls:
           ca: /etc/tallyhall/ca.pem
         authRequestHeaders:
           - Authorization
+          - Gate-Attempt
           - Tallyhall-Workspace
           - Tallyhall-Subject
           - Tallyhall-Member
@@ -65,6 +81,7 @@ http:
       headers:
         customRequestHeaders:
           Authorization: ""
+          Gate-Attempt: ""
           # Some servers would read a user's header of this name as Tallyhall-Key.
           Tallyhall_Key: ""
 

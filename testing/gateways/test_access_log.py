@@ -238,7 +238,7 @@ def test_a_line_refunds_a_request_that_was_never_passed_on(site: Site) -> None:
     assert site.billed() == 0
 
 
-def bill_after_traefiks_refunds(site: Site) -> int:
+def bill_after_refunds(site: Site) -> int:
     token = site.cluster.new_token(uuid.uuid4().hex, scopes=["decide", "billing"])
     assert site.once(token=token).returncode == 0
     return site.cluster.bill(site.workspace)
@@ -257,7 +257,60 @@ def test_traefik_bills_nobody_if_the_application_stops_after_its_check(site: Sit
         with proxy("traefik.yaml", site.cluster, site.workspace, edits):
             assert [ask("ann").code for _ in range(3)] == [429] * 3
             until(lambda: site.log.read_text().count("\n") == 3)
-    assert bill_after_traefiks_refunds(site) == 0
+    assert bill_after_refunds(site) == 0
+
+
+@pytest.mark.parametrize("is_charged", [True, False])
+def test_traefik_withdraws_a_charge_whose_answer_is_lost(site: Site, is_charged: bool) -> None:
+    held_up: list[tuple[str, list[tuple[str, str]]]] = []
+
+    class Relay(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            headers = [each for each in self.headers.items() if each[0] != "Host"]
+            if self.path.endswith("/attempt"):
+                made = send(site.cluster.connect(), "GET", self.path, headers)
+                self.send_response(made.code)
+                self.send_header("Gate-Attempt", made.headers["Gate-Attempt"])
+                self.end_headers()
+            elif is_charged:
+                assert send(site.cluster.connect(), "GET", self.path, headers).code == 200
+            else:
+                held_up.append((self.path, headers))
+
+    with serving(Relay) as relay:
+        relay.socket = site.cluster.as_a_node().wrap_socket(relay.socket, server_side=True)
+        edits = {
+            "tallyhall.internal:7400": f"127.0.0.1:{relay.server_port}",
+            "/var/log/traefik": str(site.folder),
+        }
+        with proxy("traefik.yaml", site.cluster, site.workspace, edits):
+            assert ask("ann").code == 500
+            until(site.log.read_text)
+    assert site.cluster.bill(site.workspace) == is_charged
+    assert bill_after_refunds(site) == 0
+    for path, headers in held_up:
+        assert send(site.cluster.connect(), "GET", path, headers).json()["status"] == "voided"
+
+
+def test_traefik_withdraws_no_attempt_that_a_user_names(site: Site) -> None:
+    class Unwell(Echo):
+        def do_GET(self) -> None:
+            self.send_error(503)
+
+    attempt = [("Gate-Attempt", "served"), ("Tallyhall-Workspace", site.workspace)]
+    charge = [*attempt, ("Tallyhall-Subject", "ann"), ("Tallyhall-Meter", "requests")]
+    charge += [("Authorization", f"Bearer {site.cluster.token}")]
+    path = "/v1/gate?attempt_header=Gate-Attempt"
+    assert send(site.cluster.connect(), "GET", path, charge).code == 200
+    with serving(Unwell) as application:
+        edits = {
+            "10.0.1.1:8000": f"127.0.0.1:{application.server_port}",
+            "/var/log/traefik": str(site.folder),
+        }
+        with proxy("traefik.yaml", site.cluster, site.workspace, edits):
+            assert ask("ann", [*attempt, ("Tallyhall-Asked", "true")]).code == 503
+            until(lambda: "served" in site.log.read_text())
+    assert bill_after_refunds(site) == 1
 
 
 def test_traefik_refunds_nothing_that_the_application_has_got(site: Site) -> None:
@@ -276,7 +329,7 @@ def test_traefik_refunds_nothing_that_the_application_has_got(site: Site) -> Non
             "10.0.1.1:8000": f"127.0.0.1:{application.server_port}",
             "/var/log/traefik": str(site.folder),
             # Every request is logged, as in a log that serves other purposes too.
-            '["429"]': '["100-599"]',
+            '["429", "499-599"]': '["100-599"]',
         }
         with proxy("traefik.yaml", site.cluster, site.workspace, edits):
             codes = [ask("ann", path=path).code for path in ("/dies", "/429", "/502", "/503")]
@@ -284,7 +337,7 @@ def test_traefik_refunds_nothing_that_the_application_has_got(site: Site) -> Non
             codes += [ask("ann", forged, password).code for password in ("secret", "wrong")]
             assert codes == [502, 429, 502, 503, 429, 401]
             until(lambda: site.log.read_text().count(keys[0]) == 2)
-    assert bill_after_traefiks_refunds(site) == len(keys) == 4
+    assert bill_after_refunds(site) == len(keys) == 4
 
 
 def test_traefik_refunds_no_429_that_the_application_cuts_short(site: Site) -> None:
@@ -302,7 +355,7 @@ def test_traefik_refunds_no_429_that_the_application_cuts_short(site: Site) -> N
             with pytest.raises((HTTPException, OSError)):
                 ask("ann")
             until(site.log.read_text)
-    assert bill_after_traefiks_refunds(site) == 1
+    assert bill_after_refunds(site) == 1
 
 
 def test_a_mistake_stops_it_with_its_cause_and_loses_nothing(site: Site) -> None:

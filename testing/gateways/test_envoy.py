@@ -19,6 +19,7 @@ import yaml
 from google.protobuf import descriptor_pb2, descriptor_pool, json_format, message_factory
 
 from rig import GRPC_PORT, ROOT, Cluster, until
+from test_access_log import Site, bill_after_refunds
 
 METHOD = "/envoy.service.ratelimit.v3.RateLimitService/ShouldRateLimit"
 DEFINITIONS = [
@@ -152,6 +153,17 @@ def test_a_request_is_charged_once_under_its_id(
     assert "retry-after" in [header["key"] for header in envoy.ask(ann)["responseHeadersToAdd"]]
 
 
+def test_an_attempt_has_the_key_that_the_log_withdraws(
+    cluster: Cluster, workspace: str, envoy: Envoy, tmp_path: Path
+) -> None:
+    ann = descriptor(workspace=workspace, subject="ann", meter="requests")
+    for attempt in ("heard", "lost"):
+        assert envoy.ask(ann, descriptor(attempt=attempt))["overallCode"] == "OK"
+    site = Site(cluster, tmp_path, workspace)
+    site.append(subject="ann", withdraw="lost")
+    assert bill_after_refunds(site) == 1
+
+
 def test_the_ratelimit_header_names_the_last_reset_and_always_parses(
     cluster: Cluster, envoy: Envoy
 ) -> None:
@@ -175,6 +187,7 @@ def test_bad_input_names_its_cause_and_charges_nothing(
         ([ann, one, one], "only once"),
         ([ann, one, descriptor(subject="bob")], "subject"),
         ([ann, one, descriptor(key="")], "key"),
+        ([ann, one, descriptor(key="a", attempt="a")], "not both"),
         ([ann, one, descriptor(op="refund")], "op"),
         ([ann, one, descriptor(generic_key="x")], "generic_key"),
         ([ann, descriptor(2**64 - 1, meter="requests")], "hits_addend"),

@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
 
 /** Sends the lines of one batch once, and keeps those that stay undecided. */
 final class BatchAttempt {
-  private static final Set<String> DONE = Set.of("committed", "refunded");
+  private static final Set<String> DONE = Set.of("committed", "refunded", "released");
+  private static final Set<String> CHARGED = Set.of("mismatch", "conflict");
   private static final Set<String> NOTHING_DONE_YET = Set.of("busy", "moving", "unauthorized");
   private static final Set<String> FORGOTTEN = Set.of("too_old", "not_found");
 
@@ -114,6 +115,8 @@ final class BatchAttempt {
     String why = status + ": " + answer.path("message").asText();
     if (DONE.contains(status)) {
       done++;
+    } else if (WaitingLine.isWithdrawal(line.request()) && CHARGED.contains(status)) {
+      left.add(line.asRefund());
     } else if (status.equals("unknown") || NOTHING_DONE_YET.contains(status)) {
       left.add(line);
       refusals.put(line.workspace(), why);

@@ -274,10 +274,16 @@ final class LogScanner {
   private @Nullable ObjectNode requestOf(LoggedCall call, long leadMs) {
     long hash = call.hash();
     state.noteRead(hash, call.timeMs());
-    if (call.request() != null && ages.mayHaveBeenRead(hash, call.timeMs())) {
-      WaitingLine.date(call.request(), Instant.ofEpochMilli(Math.max(1, call.timeMs() - leadMs)));
+    ObjectNode request = call.request();
+    long writtenAtMs = Math.max(1, call.timeMs() - leadMs);
+    if (request != null && WaitingLine.isWithdrawal(request)) {
+      // Its key may have been charged then, and must not pass for unused once it is forgotten.
+      writtenAtMs = Math.min(writtenAtMs, System.currentTimeMillis());
+      WaitingLine.date(request, Instant.ofEpochMilli(writtenAtMs));
+    } else if (request != null && ages.mayHaveBeenRead(hash, call.timeMs())) {
+      WaitingLine.date(request, Instant.ofEpochMilli(writtenAtMs));
     }
-    return call.request();
+    return request;
   }
 
   private void noteEnd(Found found, LogFile file, LogCursor cursor, boolean isQuiet) {

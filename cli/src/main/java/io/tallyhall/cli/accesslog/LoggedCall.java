@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one line of the log asks for.
  *
- * @param request a record or a refund, as a batch takes it; null if the line has no work
+ * @param request a record, a refund or the release that begins a withdrawal, as a batch takes it;
+ *     null if the line has no work
  */
 record LoggedCall(long timeMs, @Nullable ObjectNode request) {
   private static final JsonMapper JSON =
@@ -43,6 +44,8 @@ record LoggedCall(long timeMs, @Nullable ObjectNode request) {
   private static final List<String> OF_WORK =
       List.of("id", "time", "workspace", "subject", "member", "amounts", "labels");
   private static final List<String> OF_REFUND = List.of("time", "workspace", "refund");
+  private static final List<String> OF_WITHDRAWAL =
+      List.of("time", "workspace", "subject", "withdraw");
   private static final Pattern PLAIN_ID = Pattern.compile("[\\w.:=+-]{1,64}");
   private static final Pattern DIGITS = Pattern.compile("[0-9]{1,16}");
   private static final Pattern SECONDS = Pattern.compile("[0-9]{10}(\\.[0-9]{1,9})?");
@@ -56,12 +59,16 @@ record LoggedCall(long timeMs, @Nullable ObjectNode request) {
   static LoggedCall parse(LogLine line) {
     Rules.check(!line.isTooLong(), "a line must have at most 16 KiB");
     JsonNode written = readJson(line.bytes());
-    JsonNode fields = TraefikLine.is(written) ? TraefikLine.asRefund(written) : written;
-    List<String> known = fields.has("refund") ? OF_REFUND : OF_WORK;
+    JsonNode fields = TraefikLine.is(written) ? TraefikLine.asOurs(written) : written;
+    List<String> known =
+        fields.has("withdraw") ? OF_WITHDRAWAL : fields.has("refund") ? OF_REFUND : OF_WORK;
     for (Map.Entry<String, JsonNode> field : fields.properties()) {
       Rules.check(known.contains(field.getKey()), "a line may have only the fields " + known);
     }
     long timeMs = timeOf(fields.path("time"));
+    if (fields.has("withdraw")) {
+      return new LoggedCall(timeMs, withdrawal(fields));
+    }
     return new LoggedCall(timeMs, fields.has("refund") ? refund(fields) : record(fields, timeMs));
   }
 
@@ -83,7 +90,8 @@ record LoggedCall(long timeMs, @Nullable ObjectNode request) {
   /** Whether it is meant for this command, though it may be bad. */
   static boolean isOfALog(LogLine line) {
     String text = line.text();
-    return Stream.of("\"amounts\"", "\"refund\"", "\"DownstreamStatus\"").anyMatch(text::contains);
+    return Stream.of("\"amounts\"", "\"refund\"", "\"withdraw\"", "\"DownstreamStatus\"")
+        .anyMatch(text::contains);
   }
 
   private static JsonNode readJson(byte[] bytes) {
@@ -121,6 +129,17 @@ record LoggedCall(long timeMs, @Nullable ObjectNode request) {
     String key = required(fields, "refund");
     Rules.checkText("refund", key);
     return request("refund", fields).put("key", key);
+  }
+
+  /** A release closes a key that is unused, and is refused if the key was charged. */
+  private static @Nullable ObjectNode withdrawal(JsonNode fields) {
+    if (isLeftOut(fields.path("withdraw"))) {
+      return null;
+    }
+    String attempt = required(fields, "withdraw");
+    Rules.checkText("withdraw", attempt);
+    String key = SubjectKey.of(Party.of(optional(fields, "subject"), null), attempt);
+    return request("release", fields).put("key", key);
   }
 
   private static @Nullable ObjectNode record(JsonNode fields, long timeMs) {

@@ -15,13 +15,29 @@ final class TraefikLine {
     return fields.has("DownstreamStatus");
   }
 
-  /** The same as a line with {@code refund}, which is left out unless nothing was sent. */
-  static ObjectNode asRefund(JsonNode fields) {
+  /** The same as a line with {@code withdraw} or {@code refund}, which may be left out. */
+  static ObjectNode asOurs(JsonNode fields) {
     ObjectNode line = JsonNodeFactory.instance.objectNode();
     line.set("time", fields.get("time"));
     line.set("workspace", fields.get("request_Tallyhall-Workspace"));
-    line.set("refund", wasNeverSent(fields) ? fields.get("request_Tallyhall-Key") : null);
+    if (wasNotLetThrough(fields)) {
+      line.set("subject", fields.get("request_Tallyhall-Subject"));
+      line.set("withdraw", fields.get("request_Gate-Attempt"));
+    } else {
+      line.set("refund", wasNeverSent(fields) ? fields.get("request_Tallyhall-Key") : null);
+    }
     return line;
+  }
+
+  /**
+   * Only deploy/gateways/traefik.yaml sets that header of the response, once it has overwritten
+   * those of the request. A denial has charged nothing.
+   */
+  private static boolean wasNotLetThrough(JsonNode fields) {
+    return fields.has("downstream_Tallyhall-Asked")
+        && !fields.has("ServiceAddr")
+        && !fields.has("downstream_Tallyhall-Served")
+        && fields.path("DownstreamStatus").asInt() != TOO_MANY_REQUESTS;
   }
 
   /**

@@ -22,9 +22,18 @@ record WaitingLine(
 
   /** Keeps an earlier date. A key can be refunded only once, so a refund needs none. */
   static void date(ObjectNode request, Instant at) {
-    if (!request.has(FIRST_SENT_AT) && request.path("op").asText().equals("record")) {
+    if (!request.has(FIRST_SENT_AT) && !request.path("op").asText().equals("refund")) {
       request.put(FIRST_SENT_AT, at.truncatedTo(ChronoUnit.MILLIS).toString());
     }
+  }
+
+  static boolean isWithdrawal(ObjectNode request) {
+    return request.path("op").asText().equals("release");
+  }
+
+  /** For a withdrawal whose key was charged. */
+  WaitingLine asRefund() {
+    return new WaitingLine(file, offset, line, undatedRequest().put("op", "refund"), isReadAgain);
   }
 
   WaitingLine sentAt(Instant now) {

@@ -577,6 +577,20 @@ class LogFollowerTest {
         .allMatch("{'op':'refund','workspace':'w','key':'k'}"::equals);
   }
 
+  @ParameterizedTest
+  @CsvSource({"released, release", "mismatch, release refund", "conflict, release refund"})
+  void aWithdrawalClosesAnUnusedKeyAndRefundsAnother(String status, String ops) throws Exception {
+    statusOf = call -> call.path("op").asText().equals("release") ? status : "refunded";
+    append(
+        log,
+        "{'time':1700000000,'workspace':'w','subject':'s','withdraw':'a'}\n".replace('\'', '"'));
+
+    assertThat(catchUp()).isEqualTo(new LogFollower.Totals(1, 0, true));
+    assertThat(sent).map(call -> call.path("op").asText()).containsExactly(ops.split(" ", -1));
+    assertThat(sent).allMatch(call -> call.path("key").asText().endsWith("/s/a"));
+    assertThat(sent.getFirst().path("first_sent_at").asText()).isEqualTo("2023-11-14T22:13:20Z");
+  }
+
   @Test
   void aRepeatedIdDodgesNoBillAndARepeatedLineMakesNone() throws Exception {
     String first = line("same", "1800000000.001", "acme");

@@ -43,7 +43,7 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
   private final Consumer<io.tallyhall.api.Status> counter;
   private final @Nullable Long dueAtNanos;
   private @Nullable GateAnswer allowed;
-  private boolean hasNodesKey;
+  private boolean isOnlyTry;
   private boolean hasMessage;
   private long heldBytes;
 
@@ -108,14 +108,14 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
   }
 
   private void takeBackWhatWasAllowed() {
-    if (allowed != null && hasNodesKey) {
+    if (allowed != null && isOnlyTry) {
       gateways.takeBack(connection.thread(), allowed);
     }
   }
 
   private GateCall read(RateLimitRequest message) {
     GateCall asked = Descriptors.read(message, records);
-    hasNodesKey = asked.requestId() == null;
+    isOnlyTry = asked.isOnlyTry();
     return asked;
   }
 

@@ -2,6 +2,7 @@ package io.tallyhall.server.gateway;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -12,6 +13,12 @@ public interface ClusterLink {
 
   default void send(Request request, Consumer<Answer> answered) {
     send(request, () -> true, answered);
+  }
+
+  /** The same, and it says whether an earlier try of its own may have made the decision. */
+  default void sendNotingDoubt(
+      Request request, BooleanSupplier wanted, BiConsumer<Answer, Boolean> answered) {
+    send(request, wanted, answer -> answered.accept(answer, false));
   }
 
   /** Any thread may call this one. */

@@ -13,8 +13,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Decides one I/O thread's gateway calls. Nobody else can resend a key that it has made, so it
- * gives back each charge under such a key that the proxy was not told of.
+ * Decides one I/O thread's gateway calls. Nobody resends a key that it has made, or an attempt's,
+ * so it gives back each charge under such a key that the proxy was not told of.
  */
 public final class Gate {
   private static final Answer CALLER_GONE =
@@ -26,6 +26,7 @@ public final class Gate {
       unknown("the call is not known to be done, and this node has no room to keep it");
   private static final Answer NOT_STORED =
       unknown("this node has neither finished nor stored the call; send it to another");
+  private static final Answer REPEATED = unknown("another call has had this attempt's id");
   public static final Answer WITHDRAWN = unknown("whatever was charged has been refunded");
   public static final Answer STORED =
       unknown("the refund is not decided, and waits on this node's disk; send it to another too");
@@ -45,7 +46,7 @@ public final class Gate {
   private final Backlog backlog;
   private final String idPrefix = UUID.randomUUID() + "-";
 
-  /** The charges under keys of its own that are under way, and when each began. */
+  /** The only tries that are under way, and when each began. */
   private final IdentityHashMap<Request.Decide, Long> undecided = new IdentityHashMap<>();
 
   private long ids;
@@ -56,9 +57,13 @@ public final class Gate {
     this.backlog = backlog;
   }
 
+  public String newId() {
+    return idPrefix + ids++;
+  }
+
   /** Throws {@link io.tallyhall.api.InvalidRequestException} for bad input. */
   public Request.Decide requestFor(GateCall call) {
-    String id = call.requestId() == null ? idPrefix + ids++ : call.requestId();
+    String id = call.requestId() == null ? newId() : call.requestId();
     String key = SubjectKey.of(call.party(), id);
     return new Request.Decide(Op.CHARGE, call.workspace(), key, call.amounts(), 0, false, 0)
         .by(call.party());
@@ -69,13 +74,31 @@ public final class Gate {
     if (stopped) {
       done.accept(STOPPING);
     } else if (callerWaits.getAsBoolean()) {
-      if (call.requestId() == null) {
+      if (call.isOnlyTry()) {
         undecided.put(request, cluster.monotonicMs());
       }
-      cluster.send(request, callerWaits, done);
+      cluster.sendNotingDoubt(
+          request,
+          callerWaits,
+          (answer, resent) -> {
+            boolean isReplay = answer instanceof Answer.Allowed it && it.replayed() && !resent;
+            boolean isCopy = isReplay && call.kind() == GateCall.Kind.ATTEMPT;
+            done.accept(isCopy ? afterItsCopy(request, callerWaits) : answer);
+          });
     } else {
       done.accept(CALLER_GONE);
     }
+  }
+
+  /**
+   * Go's HTTP client repeats a call whose connection breaks. If that copy came first, its request
+   * may have been served. If this is the copy, the first call's node may be refunding the charge.
+   */
+  private Answer afterItsCopy(Request.Decide request, BooleanSupplier callerWaits) {
+    if (!callerWaits.getAsBoolean()) {
+      undecided.remove(request);
+    }
+    return REPEATED;
   }
 
   /** Gives what to tell the proxy of that answer, which must then be told at once. */

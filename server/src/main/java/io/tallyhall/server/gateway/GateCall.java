@@ -14,8 +14,18 @@ public record GateCall(
     Kind kind, String workspace, Party party, Amounts amounts, @Nullable String requestId) {
   public enum Kind {
     CHARGE,
+    /**
+     * Its proxy never repeats the id, and knows it only to withdraw a charge that it did not hear
+     * of.
+     */
+    ATTEMPT,
     /** Takes back the charge of a request that the proxy has turned away. */
     WITHDRAWAL
+  }
+
+  /** Whether no other call can lead to this request being served. */
+  public boolean isOnlyTry() {
+    return requestId == null || kind == Kind.ATTEMPT;
   }
 
   /** Nobody can find a secret that gives a known key, so only its maker can withdraw a charge. */

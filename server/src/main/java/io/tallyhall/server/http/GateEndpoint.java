@@ -19,6 +19,7 @@ import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.Tokens;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class GateEndpoint {
   private static final AsciiString MEMBER = AsciiString.cached("Tallyhall-Member");
   private static final AsciiString METER = AsciiString.cached("Tallyhall-Meter");
   private static final AsciiString AMOUNT = AsciiString.cached("Tallyhall-Amount");
+  private static final AsciiString ATTEMPT = AsciiString.cached("Gate-Attempt");
   private static final List<CharSequence> HEADERS =
       List.of(WORKSPACE, METER, SUBJECT, AMOUNT, MEMBER, EpochHeader.NAME);
 
@@ -40,7 +42,7 @@ final class GateEndpoint {
   static void addTo(Routes routes, Gateways gateways, Metrics metrics) {
     Consumer<Status> counter = metrics.gatewayCalls("http");
     routes.add(
-        "GET /v1/gate?deny&key_header&secret_header&unserved&quoted",
+        "GET /v1/gate?deny&key_header&secret_header&attempt_header&unserved&quoted",
         GateEndpoint::refuse,
         call -> {
           HttpResponseStatus denial = denialCode(call.query("deny"));
@@ -55,6 +57,13 @@ final class GateEndpoint {
                 counter.accept(answer.answer().status());
                 call.reply(respond(answer, denial));
               });
+        });
+    routes.add(
+        "GET /v1/gate/attempt",
+        call -> {
+          FullHttpResponse response = Responses.ok(Map.of());
+          response.headers().set(ATTEMPT, gateways.newId(call.thread()));
+          call.reply(response);
         });
   }
 
@@ -87,8 +96,11 @@ final class GateEndpoint {
     if (workspace == null) {
       throw missing(WORKSPACE);
     }
+    boolean isAttempt = call.query("attempt_header") != null;
     return new GateCall(
-        unserved ? GateCall.Kind.WITHDRAWAL : GateCall.Kind.CHARGE,
+        unserved
+            ? GateCall.Kind.WITHDRAWAL
+            : isAttempt ? GateCall.Kind.ATTEMPT : GateCall.Kind.CHARGE,
         workspace,
         Party.of(
             name(headers, SUBJECT, quoted.contains("subject")),
@@ -119,6 +131,11 @@ final class GateEndpoint {
     String secret = headerNamedBy(call, "secret_header");
     Rules.check(id == null || secret == null, "give key_header or secret_header, and not both");
     Rules.check(!unserved || secret != null, "unserved needs secret_header");
+    String attempt = headerNamedBy(call, "attempt_header");
+    if (attempt != null) {
+      Rules.check(id == null && secret == null, "attempt_header takes no other header's name");
+      return attempt;
+    }
     return secret == null ? id : GateCall.idFromSecret(secret);
   }
 

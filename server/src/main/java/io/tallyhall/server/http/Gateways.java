@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -192,6 +193,11 @@ public final class Gateways {
         });
   }
 
+  /** For a proxy that cannot make one. Call it on that thread. */
+  public String newId(EventLoop thread) {
+    return requireNonNull(threads.get(thread)).gate.newId();
+  }
+
   /** See {@link Gate#takeBack}. Call it on that thread. */
   public void takeBack(EventLoop thread, GateAnswer allowed) {
     requireNonNull(threads.get(thread)).gate.takeBack(allowed.workspace(), allowed.key());
@@ -205,8 +211,14 @@ public final class Gateways {
   private record Link(EventLoop thread, Forwarder forwarder) implements ClusterLink {
     @Override
     public void send(Request request, BooleanSupplier wanted, Consumer<Answer> answered) {
+      sendNotingDoubt(request, wanted, (answer, _) -> answered.accept(answer));
+    }
+
+    @Override
+    public void sendNotingDoubt(
+        Request request, BooleanSupplier wanted, BiConsumer<Answer, Boolean> answered) {
       if (!forwarder.admission().mayForward(request)) {
-        answered.accept(Forwarder.FULL);
+        answered.accept(Forwarder.FULL, false);
         return;
       }
       var place = forwarder.admission().forward(request);
@@ -217,7 +229,7 @@ public final class Gateways {
             @Override
             public void ended(Answer answer, boolean resent) {
               place.leave();
-              answered.accept(answer);
+              answered.accept(answer, resent);
             }
 
             @Override

@@ -95,7 +95,11 @@ class GateTest {
   }
 
   private Decide ask(@Nullable String id) {
-    var call = new GateCall(Kind.CHARGE, "acme", Party.of("ann"), ONE, id);
+    return ask(Kind.CHARGE, id);
+  }
+
+  private Decide ask(Kind kind, @Nullable String id) {
+    var call = new GateCall(kind, "acme", Party.of("ann"), ONE, id);
     Decide request = gate.requestFor(call);
     gate.decide(
         call,
@@ -140,6 +144,23 @@ class GateTest {
 
     assertThat(told).containsExactly(ALLOWED, BUSY);
     assertThat(finishAll()).isEmpty();
+  }
+
+  @Test
+  void anAttemptIsRefundedIfItsProxyHasLeftOrItIsACopy() {
+    Answer replay = new Answer.Allowed(1, null, true);
+    ask(Kind.ATTEMPT, "heard");
+    cluster.answer(ALLOWED);
+    Decide copy = ask(Kind.ATTEMPT, "copy");
+    Decide left = ask(Kind.ATTEMPT, "left");
+    ask(Kind.ATTEMPT, "overtaken by its copy");
+    cluster.answer(replay);
+    waits = false;
+    cluster.answer(ALLOWED);
+    cluster.answer(replay);
+
+    assertThat(told).filteredOn(it -> it.status() == Status.ALLOWED).hasSize(1);
+    assertThat(finishAll()).containsExactlyInAnyOrder(copy.key(), left.key());
   }
 
   @Test

@@ -1,27 +1,27 @@
 """The gate must bill only as many requests as the application has served.
 
-Traefik runs with both shipped files, and calls the gate through a relay. For one request the relay
-passes the call on, and closes the connection in place of the answer. Traefik has no id for a request,
-so nobody knows that charge's key. With CONTROL=1 no answer is lost.
+Traefik runs with both shipped files, and calls the gate through a relay. The relay passes calls on, and
+closes the connection in place of some answers: each of a request's first four in turn, alone and
+with those that follow. With CONTROL=1 no answer is lost.
 """
 
 import contextlib
 import socket
-import threading
 import time
 
 from connectors_kit import secured
 from edge_kit import CONTROL, application, background, bill_securely, traefik, visit
 from harness import PORT, SCRATCH, eventually, require, verdict
 
-LOG, RELAY, loses_an_answer = SCRATCH / "tallyhall.log", PORT + 14, threading.Event()
+LOG, RELAY = SCRATCH / "tallyhall.log", PORT + 14
+# For each of the next writes of the node, whether it is lost.
+losses = []
 
 
 def carry(source, target, is_answer):
     with contextlib.suppress(OSError):
         while data := source.recv(1 << 16):
-            if is_answer and loses_an_answer.is_set():
-                loses_an_answer.clear()
+            if is_answer and losses and losses.pop(0):
                 break
             target.sendall(data)
         target.shutdown(socket.SHUT_RDWR)
@@ -41,9 +41,12 @@ background(relay, socket.create_server(("127.0.0.1", RELAY)))
 traefik(api, token, LOG, gate=RELAY)
 require(eventually(lambda: visit() == 200, 20), "no request was served")
 time.sleep(1)
-if not CONTROL:
-    loses_an_answer.set()
-print("the user gets", visit())
+for lost in ([True], [True] * 2, [True] * 20):
+    for passed in range(4):
+        losses[:] = [] if CONTROL else [False] * passed + lost
+        print("the user gets", visit())
+        losses.clear()
+        require(eventually(lambda: visit() == 200, 20), "no request was served afterwards")
 time.sleep(4)
 bill_securely(api, token, LOG)
 row = api.usage("acme")["requests"]
