@@ -43,4 +43,4 @@ A rotated file that has only a part of a known log is left alone until it has be
 
 ## What cannot be had
 
-`copytruncate` drops what is written between its copy and its truncation, unless the command happened to read it. A proxy that dies loses the lines in its buffer. A snapshot of the state folder's disk looks like a command that was down, though [a copy does not](bugs/bill-log-after-a-restore-or-from-a-copy.md).
+`copytruncate` drops what is written between its copy and its truncation, unless the command happened to read it. A proxy that dies loses the lines in its buffer. An earlier state folder looks like a command that was down, unless [the note beside the log](bugs/earlier-state-folder-bills-lines-again.md) has outlasted it.

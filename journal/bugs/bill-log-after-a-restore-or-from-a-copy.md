@@ -10,6 +10,6 @@
 
 `progress.json` holds its own time of creation, which no copy keeps. A copy dates its lines as an empty folder does. The inode would not do, since a restored folder often gets the same numbers, and the time of change moves with every `chown`. A scan also remembers its last 100,000 lines.
 
-**Cost.** A restore or a move has all kept logs sent again, and those beyond the retention named. A folder that is moved to another disk rejects unread lines that are older than the retention. A snapshot of the disk, and an earlier folder that was never copied, still look like a command that was down.
+**Cost.** A restore or a move has all kept logs sent again, and those beyond the retention named. [A later fix](earlier-state-folder-bills-lines-again.md) tells a moved folder from an earlier one.
 
 **Tests.** `RandomRotationTest`, `LogFollowerTest.aCopyOfALineSaysHowOldItIsThoughOneScanReadsBoth`, and `followers-go-on-after-a-restore.py`.

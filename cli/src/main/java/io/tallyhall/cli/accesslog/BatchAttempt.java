@@ -65,6 +65,7 @@ final class BatchAttempt {
     if (!sent.equals(lines)) {
       state.replaceBatch(batch, withLeft(sent));
     }
+    state.noteSending();
     List<WaitingLine> stored = withLeft(sent);
     Biller.Reply reply;
     try {

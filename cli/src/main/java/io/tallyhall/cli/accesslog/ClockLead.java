@@ -11,7 +11,7 @@ final class ClockLead {
   private static final long LEAST_MS = TimeUnit.MINUTES.toMillis(5);
 
   /** No zone is further ahead. One line with a wilder time must not age all the others. */
-  private static final long MOST_MS = TimeUnit.HOURS.toMillis(15);
+  static final long MOST_MS = TimeUnit.HOURS.toMillis(15);
 
   private ClockLead() {}
 

@@ -42,7 +42,7 @@ public final class LogFollower implements Closeable {
     }
     this.listing = listing;
     this.notices = notices;
-    state = new StateFolder(folder, mostWaitingBytes, notices);
+    state = new StateFolder(folder, listing.noteOfLastSend(), mostWaitingBytes, notices);
     biller = new Biller(state, cluster);
   }
 

@@ -66,6 +66,11 @@ public final class LogListing {
     return log;
   }
 
+  /** Hidden, so that no rotation takes it for a log. */
+  Path noteOfLastSend() {
+    return log.resolveSibling("." + log.getFileName() + ".bill-log");
+  }
+
   /** The oldest first. */
   List<Found> list() throws IOException {
     Map<Path, Role> roles = new HashMap<>();
@@ -81,6 +86,7 @@ public final class LogListing {
       filesBeside(glob, glob.getFileName().toString())
           .forEach(file -> roles.put(file, Role.ROTATED));
     }
+    roles.keySet().removeIf(file -> file.toString().startsWith(noteOfLastSend().toString()));
     roles.put(log, Role.CURRENT);
     List<Found> found = new ArrayList<>();
     for (Map.Entry<Path, Role> each : roles.entrySet()) {

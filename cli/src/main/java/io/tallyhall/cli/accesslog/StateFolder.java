@@ -15,8 +15,6 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,6 +61,7 @@ final class StateFolder implements Closeable {
   private final long mostBytes;
   private final Consumer<String> notices;
   private final FileChannel lock;
+  private final LastSend lastSend;
   private final List<LogCursor> cursors = new ArrayList<>();
   private final Queue<Path> untried = new ArrayDeque<>();
   private final AtomicLong waitingBytes = new AtomicLong();
@@ -77,7 +76,8 @@ final class StateFolder implements Closeable {
   /** At first the present, since a folder that was lost may have billed what a log has already. */
   private long readThroughMs = System.currentTimeMillis();
 
-  StateFolder(Path folder, long mostBytes, Consumer<String> notices) throws IOException {
+  StateFolder(Path folder, Path noteBesideLog, long mostBytes, Consumer<String> notices)
+      throws IOException {
     this.mostBytes = mostBytes;
     this.notices = notices;
     progressFile = folder.resolve(PROGRESS);
@@ -88,6 +88,7 @@ final class StateFolder implements Closeable {
       if (lock.tryLock() == null) {
         throw new IOException("another tallyhall bill-log is using " + folder);
       }
+      lastSend = new LastSend(folder, noteBesideLog, notices);
       recover();
     } catch (IOException | RuntimeException e) {
       lock.close();
@@ -128,29 +129,41 @@ final class StateFolder implements Closeable {
         }
       }
     }
-    if (progress != null
-        && progress.madeAt != null
-        && !progress.madeAt.equals(creationOf(progressFile).toString())) {
-      allowForTheOriginal(Instant.parse(progress.madeAt));
+    if (progress != null && !lastSend.wasByThisFolder()) {
+      allowForOtherFolders(progress.madeAt);
     }
     commit(List.of());
+    noteSending();
   }
 
-  /**
-   * This folder is a copy, and its original may have gone on to bill any line that is there now.
-   */
-  private void allowForTheOriginal(Instant copiedAfter) throws IOException {
+  /** If there is no note of the last send, only a copy is taken to have had a rival. */
+  private void allowForOtherFolders(@Nullable String madeAt) throws IOException {
+    long sentThroughMs = System.currentTimeMillis();
+    if (lastSend.byAnotherFolderMs() > 0) {
+      sentThroughMs = Math.min(sentThroughMs, lastSend.byAnotherFolderMs() + ClockLead.MOST_MS);
+    } else if (madeAt == null || BirthMarks.isOriginal(progressFile, madeAt)) {
+      return;
+    }
     notices.accept(
-        "The state folder is a copy, so lines that are older than keys will be rejected");
-    readThroughMs = Math.max(readThroughMs, System.currentTimeMillis());
+        "Another state folder may have billed this log, so lines that are older than keys will be rejected");
+    readThroughMs = Math.max(readThroughMs, sentThroughMs);
     callsOfLastInstant = null;
+    Instant leftAt =
+        madeAt == null
+            ? Files.getLastModifiedTime(progressFile).toInstant()
+            : Instant.parse(madeAt);
     for (Path batch : untried) {
-      replaceBatch(batch, readBatch(batch).stream().map(it -> it.sentAt(copiedAfter)).toList());
+      replaceBatch(batch, readBatch(batch).stream().map(it -> it.sentAt(leftAt)).toList());
     }
   }
 
-  private static FileTime creationOf(Path file) throws IOException {
-    return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+  /** Any thread may call it. */
+  void noteSending() {
+    try {
+      lastSend.note();
+    } catch (IOException e) {
+      throw cannotWrite(e);
+    }
   }
 
   /** 0 until a cluster has been reached. */
@@ -225,14 +238,13 @@ final class StateFolder implements Closeable {
         replaceBatch(batch, lines);
         untried.add(batch);
       }
-      DurableFiles.replace(progressFile, this::writeProgress);
+      BirthMarks.replace(progressFile, this::progressText);
     } catch (IOException e) {
       throw cannotWrite(e);
     }
   }
 
-  private void writeProgress(Path draft) throws IOException {
-    FileTime madeAt = creationOf(draft);
+  private String progressText(String madeAt) throws IOException {
     var progress =
         new Progress(
             VERSION,
@@ -242,10 +254,8 @@ final class StateFolder implements Closeable {
             epoch,
             callsOfLastInstant,
             readAgainThroughMs,
-            madeAt.toString());
-    Files.writeString(draft, JSON.writeValueAsString(progress) + "\n");
-    // A file system that keeps no time of creation gives this one for it.
-    Files.setLastModifiedTime(draft, madeAt);
+            madeAt);
+    return JSON.writeValueAsString(progress) + "\n";
   }
 
   List<WaitingLine> readBatch(Path batch) throws IOException {

@@ -28,9 +28,11 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever befalls the files, the command and the cluster, each line is billed once or named. */
@@ -51,6 +53,7 @@ class RandomRotationTest {
   private Path state;
   private LogFollower follower;
   private @Nullable Path copyOfState;
+  private @Nullable Path leftFolder;
   private boolean rotatesInAScan;
   private int numbered;
   private int names;
@@ -150,8 +153,22 @@ class RandomRotationTest {
   }
 
   @Test
-  @ExpectedToFail("an earlier folder looks like a command that was down")
-  void anEarlierFolderBillsNothingTwice() throws Exception {
+  void anEarlierFolderBillsNothingTwice() throws Throwable {
+    goBackToAnEarlierFolder(() -> {});
+
+    assertThat(cluster.bills()).isEqualTo(good);
+    assertThat(named("key")).containsExactlyElementsOf(good);
+  }
+
+  @Test
+  @ExpectedToFail("without its note, an earlier folder looks like a command that was down")
+  void anEarlierFolderBillsNothingTwiceThoughTheLogHasNoNote() throws Throwable {
+    goBackToAnEarlierFolder(() -> Files.delete(folder.resolve(".log.bill-log")));
+
+    assertThat(cluster.bills()).doesNotHaveDuplicates();
+  }
+
+  private void goBackToAnEarlierFolder(Executable meanwhile) throws Throwable {
     Path earlier = state;
     follower.catchUp(Duration.ofMinutes(1));
     state = folder.resolve("later");
@@ -159,11 +176,34 @@ class RandomRotationTest {
     writeGoodLine();
     follower.catchUp(Duration.ofMinutes(1));
     cluster.forgetAllKeys();
+    meanwhile.execute();
     state = earlier;
     restart();
     follower.catchUp(Duration.ofMinutes(1));
+    collectRejections();
+  }
 
-    assertThat(cluster.bills()).doesNotHaveDuplicates();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyBillsWhatWasNeverSentHoweverOld(boolean hasOriginalGoneOn) throws Exception {
+    cluster.health = Health.AWAY;
+    writeGoodLine();
+    poll();
+    follower.close();
+    Path copy = copy(state);
+    writeGoodLine();
+    cluster.health = Health.WELL;
+    if (hasOriginalGoneOn) {
+      restart();
+      follower.catchUp(Duration.ofMinutes(1));
+    }
+    cluster.forgetAllKeys();
+    state = copy;
+    restart();
+    follower.catchUp(Duration.ofMinutes(1));
+
+    assertThat(cluster.bills()).containsExactlyInAnyOrderElementsOf(good);
+    assertThat(collectRejections()).isEqualTo(hasOriginalGoneOn ? 2 : 0);
   }
 
   private LogFollower open() throws IOException {
@@ -288,11 +328,17 @@ class RandomRotationTest {
   private void takeOrUseACopyOfTheState() throws IOException {
     follower.close();
     collectRejections();
-    if (copyOfState == null) {
+    if (leftFolder != null) {
+      state = leftFolder;
+      leftFolder = null;
+    } else if (copyOfState == null) {
       copyOfState = copy(state);
     } else {
+      Path left = state;
       state = random.nextBoolean() ? copy(copyOfState) : folder.resolve("empty" + names++);
+      // The folder that is left may be gone back to as it is.
       copyOfState = null;
+      leftFolder = left;
     }
     ForgetfulCluster.nextMillisecond();
     follower = open();
