@@ -10,6 +10,6 @@
 
 Moving all those rows out at once, and letting the feed bring them back, would be simpler. But invoices would be short meanwhile, and for good if one part came back too late. SQL cannot tell which part a row belongs to, so the parts must end together.
 
-**Cost.** A retention's rows are stored twice during that reading. Rows from before the retention are not compared, and rows of keys that the backup itself lacked are set aside though their work counts.
+**Cost.** A retention's rows are stored twice during that reading. Rows from before the retention are not compared.
 
 **Tests.** `followers-go-on-after-a-restore.py`.

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param keptSince a new reader is given each row that was decided since then, and still counts
  */
 public record FeedRestore(String id, Instant finishedAt, Instant keptSince) {
+  /**
+   * How a look-up is refused whose {@code first_sent_at} is the time of a row that still counts.
+   */
+  public static final String COUNTED_WITHOUT_ITS_KEY =
+      "a restore lost keys here from the time of first_sent_at, and usage still has their work";
+
   private static final String MESSAGE =
       "this cursor is from before the restore %s of %s, which has the rows since %s; read again without it, and skip the ids that you have";
   private static final Pattern PARSER =

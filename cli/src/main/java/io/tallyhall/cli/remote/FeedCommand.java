@@ -84,7 +84,7 @@ public final class FeedCommand extends RemoteCommand {
   private JsonNode followInto(Api api, DatabaseUrl url, FeedSelection selection)
       throws IOException {
     while (true) {
-      try (FeedDatabase tables = new FeedDatabase(url, selection)) {
+      try (FeedDatabase tables = new FeedDatabase(url, selection, new CountedRows(api))) {
         return follow(api, tables);
       } catch (FeedDatabase.Interrupted e) {
         if (once ? !e.isDeadlock : !(isRunning || e.isDeadlock || e.isTimeout)) {

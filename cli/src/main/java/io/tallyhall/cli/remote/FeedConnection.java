@@ -183,6 +183,28 @@ final class FeedConnection {
     }
   }
 
+  interface Part {
+    void take(String jsonArray) throws SQLException;
+  }
+
+  /** For a query whose only column is JSON, and whose rows may not all fit in memory. */
+  void inParts(int size, Part part, String sql, String... values) throws SQLException {
+    try (PreparedStatement statement = prepare(sql, values)) {
+      statement.setFetchSize(size);
+      try (ResultSet rows = statement.executeQuery()) {
+        List<String> texts = new ArrayList<>();
+        for (boolean hasMore = rows.next(); hasMore; ) {
+          texts.add(rows.getString(1));
+          hasMore = rows.next();
+          if (texts.size() == size || !hasMore) {
+            part.take("[" + String.join(",", texts) + "]");
+            texts.clear();
+          }
+        }
+      }
+    }
+  }
+
   private PreparedStatement prepare(String sql, @Nullable String... values) throws SQLException {
     PreparedStatement statement = connection.prepareStatement(sql);
     for (int i = 0; i < values.length; i++) {

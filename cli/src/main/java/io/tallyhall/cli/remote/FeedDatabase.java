@@ -56,13 +56,15 @@ final class FeedDatabase implements FeedSink {
   private final long firstPage = ThreadLocalRandom.current().nextLong(1L << 32, 1L << 62);
 
   private final FeedSelection selection;
+  private final CountedRows counted;
   private long nextPage = firstPage;
   private long lonePage = firstPage;
   private @Nullable FeedRereading rereading;
   private ArrayNode appended = Api.JSON.createArrayNode();
   private @Nullable String cursor;
 
-  FeedDatabase(DatabaseUrl url, FeedSelection selection) throws IOException {
+  FeedDatabase(DatabaseUrl url, FeedSelection selection, CountedRows counted) throws IOException {
+    this.counted = counted;
     this.selection = selection;
     try {
       while (connections.size() < CONNECTIONS) {
@@ -134,7 +136,7 @@ final class FeedDatabase implements FeedSink {
                 if (again == null) {
                   connection.commit();
                 } else {
-                  again.commit(connection, json);
+                  again.commit(connection, json, counted);
                 }
               } catch (SQLException | IOException | RuntimeException | Error e) {
                 // The next page waits for this transaction's end.

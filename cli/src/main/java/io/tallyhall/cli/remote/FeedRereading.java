@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings the table into step with a restored cluster. The feed is read again, and its rows from
  * before the restore are noted. Once every part has them all, the table's other rows of that time
- * are set aside. Until then none leaves, so a reading that never ends takes nothing off an invoice.
+ * are set aside, unless the cluster counts their work without their keys. Until then none leaves,
+ * so a reading that never ends takes nothing off an invoice.
  */
 final class FeedRereading {
   private static final String FIND =
@@ -43,19 +44,26 @@ final class FeedRereading {
       having count(*) = ?::int
       """;
 
+  private static final String IS_MISSING =
+      """
+      decided_at >= ?::timestamptz and decided_at < ?::timestamptz and ? in ('', workspace)
+        and not exists (
+          select from tallyhall.reread_items as kept
+          where (kept.followers, kept.decided_at, kept.id, kept.amounts)
+            = (?, old.decided_at, old.id, old.amounts))
+      """;
+
+  private static final String LIST_MISSING =
+      "select to_json(old) from tallyhall.line_items as old where " + IS_MISSING;
+
   private static final String SET_ASIDE =
       """
       with lost as (
-        delete from tallyhall.line_items as old
-        where decided_at >= ?::timestamptz and decided_at < ?::timestamptz and ? in ('', workspace)
-          and not exists (
-            select from tallyhall.reread_items as kept
-            where (kept.followers, kept.decided_at, kept.id, kept.amounts)
-              = (?, old.decided_at, old.id, old.amounts))
+        delete from tallyhall.line_items as old where %2$s
         returning %1$s)
       insert into tallyhall.lost_line_items (%1$s, restored_at) select *, ?::timestamptz from lost
       """
-          .formatted(FeedConnection.COLUMNS);
+          .formatted(FeedConnection.COLUMNS, IS_MISSING);
 
   /** A hold may have ended with other amounts, under the same id. */
   private static final String REPLACE =
@@ -134,13 +142,14 @@ final class FeedRereading {
   }
 
   /** Ends that transaction, once it has moved the cursor. */
-  void commit(FeedConnection database, String jsonRows) throws SQLException {
-    boolean ends = endIfThrough(database, jsonRows);
+  void commit(FeedConnection database, String jsonRows, CountedRows counted) throws SQLException {
+    boolean ends = endIfThrough(database, jsonRows, counted);
     database.commit();
     hasEnded = ends;
   }
 
-  private boolean endIfThrough(FeedConnection database, String jsonRows) throws SQLException {
+  private boolean endIfThrough(FeedConnection database, String jsonRows, CountedRows counted)
+      throws SQLException {
     database.excludeOtherFollowers();
     if (find(database, selection) == null) {
       // It has ended since this page began, and may have set aside a row that the page had skipped.
@@ -153,11 +162,28 @@ final class FeedRereading {
       }
       database.bePatientFor(LONGEST_END);
       String workspace = FeedConnection.workspaceOf(selection);
+      database.inParts(
+          CountedRows.MOST_ROWS,
+          missing -> database.run(NOTE, followers, among(missing, counted), restoredAt),
+          LIST_MISSING,
+          span.get(0),
+          span.get(1),
+          workspace,
+          followers);
       database.run(SET_ASIDE, span.get(0), span.get(1), workspace, followers, span.get(1));
       database.run(REPLACE, followers);
       database.run("delete from tallyhall.rereadings where followers = ?", followers);
     }
     database.run("delete from tallyhall.reread_items where followers = ?", followers);
     return true;
+  }
+
+  /** If the cluster is away, the follower begins again as if the database had been. */
+  private static String among(String missing, CountedRows counted) throws SQLException {
+    try {
+      return counted.among(missing);
+    } catch (IOException e) {
+      throw new SQLException("rolled back, since " + e.getMessage(), "40000", e);
+    }
   }
 }

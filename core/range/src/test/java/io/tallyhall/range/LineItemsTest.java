@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.FeedPage;
 import io.tallyhall.api.FeedRestore;
 import io.tallyhall.api.FeedRow;
@@ -26,6 +27,8 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.ledger.command.LostKeys;
+import io.tallyhall.ledger.command.RestoreItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -271,6 +274,39 @@ class LineItemsTest {
     var conflict = (Answer.Conflict) restored.ask(ReadFeed.of(FeedSelection.ALL, cursor, 10));
     FeedRestore restore = requireNonNull(FeedRestore.from(conflict.message()));
     assertThat(restore.keptSince()).isEqualTo(restore.finishedAt().minusMillis(24 * HOUR_MS));
+  }
+
+  @Test
+  void aLookUpSaysWhichRowsCountThoughARestoreLostTheirKeys() {
+    itemise(1_000, 1);
+    rig.charge("refunded", 5);
+    rig.reserve("open", 5, HOUR_MS);
+    rig.pass(1_000);
+    var kept = Map.copyOf(rig.stored);
+    rig.charge("damaged", 5);
+    rig.ask(Request.Decide.refund(SHOP, "refunded", tokens(5)));
+    rig.pass(1_000);
+    List<FeedRow> rows = new ArrayList<>(follow());
+    rig.stored.keySet().retainAll(kept.keySet());
+    Rig restored = new Rig();
+    var loss = new RestoreItem.OfLostKeys(new LostKeys(Bounds.ALL, rig.millis()));
+    RiggedRestore.restore(rig, restored, loss);
+    rig.pass(1_000);
+    rig.charge("after the backup", 5);
+    rig.ask(Request.Decide.commit(SHOP, "open", tokens(5)));
+    rows.addAll(follow());
+    restored.skipTo(rig.millis());
+
+    assertThat(rows)
+        .hasSize(5)
+        .filteredOn(
+            row ->
+                restored.ask(Request.Decide.lookup(SHOP, row.key()).firstSentAt(row.decidedAtMs()))
+                        instanceof Answer.Refused refused
+                    && refused.message().equals(FeedRestore.COUNTED_WITHOUT_ITS_KEY))
+        .extracting(FeedRow::key, FeedRow::type)
+        .containsExactlyInAnyOrder(
+            tuple("damaged", FeedRow.Type.BILLED), tuple("refunded", FeedRow.Type.REFUNDED));
   }
 
   @ParameterizedTest

@@ -24,10 +24,11 @@ final class RiggedRestore {
   private RiggedRestore() {}
 
   /** The old rig's ranges must be in the order of their bounds. */
-  static void restore(Rig old, Rig fresh) {
+  static void restore(Rig old, Rig fresh, RestoreItem... more) {
     fresh.skipTo(old.millis());
     fresh.forgottenThroughMs = old.forgottenThroughMs;
     List<RestoreItem> items = itemsOf(old);
+    items.addAll(List.of(more));
     log(fresh, Restore.Step.BEGIN, List.of());
     for (int from = 0; from < items.size(); from += 8) {
       log(fresh, Restore.Step.LOAD, items.subList(from, Math.min(from + 8, items.size())));
