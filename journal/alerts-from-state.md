@@ -35,7 +35,7 @@ A member's row lacked its subject's name, which its alert needs. The first desig
 Keeping the lowest limit since the last look would have been less code, but misses low balances and a threshold that is reached twice.
 A sole holder no longer notes its work before a late raise, and a late PUT no longer corrects the watch by itself. A split workspace without a wallet still needs the holders' notes.
 
-The balance of a period that ended idle in an outage is not told. An hour's outage on a limit by the minute would otherwise ask for dozens of top-ups.
+The balance of a period that ended idle in an outage was at first not told, since an hour's outage on a limit by the minute would ask for dozens of top-ups. But the promise is one alert in each period, and a receiver that was down for that hour gets as many. [It is told now](bugs/low-balance-of-idle-and-ended-periods.md).
 
 ## The row of a deleted limit
 

@@ -214,6 +214,29 @@ class AlertsFromStateTest {
     assertThat(news()).containsExactly("balance 10", "final");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {950, 995})
+  void aHoldThatEndsJustAfterItsPeriodMakesNoBalanceLow(int work) {
+    begin(HOURLY.withAlertBelow(100), 1_000);
+    decided(rig, Decide.reserve(SHOP, "stream", tokens(990), 2 * HOUR_MS));
+    passTo(HOUR_MS - 30_000);
+    rig.pass(START_MS + HOUR_MS - rig.millis() + 10);
+    decided(rig, Decide.finalReport(SHOP, "stream", tokens(work)));
+    assertThat(news()).containsExactly("final");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachIdlePeriodOfAnOutageTellsItsLowBalance(boolean hasCredit) {
+    begin(HOURLY.withAlertBelow(100), 50);
+    if (hasCredit) {
+      grant("small", 5, Answer.NEVER);
+    }
+    news();
+    passTo(190 * MINUTE_MS);
+    assertThat(news()).filteredOn(it -> it.startsWith("balance")).hasSize(3);
+  }
+
   @Test
   void soIsOneBeforeAWaitingChange() {
     LimitSpec spec = HOURLY.withAlertBelow(100);

@@ -11,6 +11,8 @@ import io.tallyhall.api.bytes.ByteWriter;
  *
  * @param overage work that was reported and did not fit, whether or not it has been repaid since
  * @param workAtRaise what was billed when the holder last learnt of a raise of a limit with alerts
+ * @param lateWork of holds that ended after the period, in a split workspace with {@code
+ *     alert_below}
  */
 public record BudgetCounters(
     long free,
@@ -20,7 +22,8 @@ public record BudgetCounters(
     long overage,
     Refunded refunded,
     Denials denials,
-    long workAtRaise) {
+    long workAtRaise,
+    long lateWork) {
   public static final BudgetCounters ZERO = new BudgetCounters(0, 0, 0, 0, 0);
 
   /** Up to the greatest amount of it may have been repaid, and as much may still be read. */
@@ -31,10 +34,11 @@ public record BudgetCounters(
 
   private static final long DENIAL_FOLLOWS = 1L << 61;
   private static final long RAISE_FOLLOWS = 1L << 60;
+  private static final long LATE_WORK_FOLLOWS = 1L << 59;
 
   public BudgetCounters(
       long free, long used, long held, long openHolds, long overage, Refunded refunded) {
-    this(free, used, held, openHolds, overage, refunded, Denials.NONE, 0);
+    this(free, used, held, openHolds, overage, refunded, Denials.NONE, 0, 0);
   }
 
   public BudgetCounters(long free, long used, long held, long openHolds, long overage) {
@@ -50,13 +54,15 @@ public record BudgetCounters(
         Math.min(overage + other.overage, MOST_OVERAGE),
         refunded.plus(other.refunded),
         denials.plus(other.denials),
-        Math.min(workAtRaise + other.workAtRaise, MOST_OVERAGE));
+        Math.min(workAtRaise + other.workAtRaise, MOST_OVERAGE),
+        Math.min(lateWork + other.lateWork, MOST_OVERAGE));
   }
 
   BudgetCounters withOverageUpTo(long most) {
     return overage <= most
         ? this
-        : new BudgetCounters(free, used, held, openHolds, most, refunded, denials, workAtRaise);
+        : new BudgetCounters(
+            free, used, held, openHolds, most, refunded, denials, workAtRaise, lateWork);
   }
 
   public void write(ByteWriter out) {
@@ -65,7 +71,8 @@ public record BudgetCounters(
         overage
             | (refunded.amount() == 0 ? 0 : REFUNDS_FOLLOW)
             | (denials.equals(Denials.NONE) ? 0 : DENIAL_FOLLOWS)
-            | (workAtRaise == 0 ? 0 : RAISE_FOLLOWS));
+            | (workAtRaise == 0 ? 0 : RAISE_FOLLOWS)
+            | (lateWork == 0 ? 0 : LATE_WORK_FOLLOWS));
     if (refunded.amount() != 0) {
       refunded.write(out);
     }
@@ -74,6 +81,9 @@ public record BudgetCounters(
     }
     if (workAtRaise != 0) {
       out.varint(workAtRaise);
+    }
+    if (lateWork != 0) {
+      out.varint(lateWork);
     }
   }
 
@@ -89,10 +99,11 @@ public record BudgetCounters(
         used,
         held,
         openHolds,
-        overage & ~(REFUNDS_FOLLOW | DENIAL_FOLLOWS | RAISE_FOLLOWS),
+        overage & ~(REFUNDS_FOLLOW | DENIAL_FOLLOWS | RAISE_FOLLOWS | LATE_WORK_FOLLOWS),
         refunded,
         (overage & DENIAL_FOLLOWS) == 0 ? Denials.NONE : Denials.read(in),
-        (overage & RAISE_FOLLOWS) == 0 ? 0 : in.varint());
+        (overage & RAISE_FOLLOWS) == 0 ? 0 : in.varint(),
+        (overage & LATE_WORK_FOLLOWS) == 0 ? 0 : in.varint());
   }
 
   static BudgetCounters readVersion1(ByteReader in) {

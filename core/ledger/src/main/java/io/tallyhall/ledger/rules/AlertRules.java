@@ -378,7 +378,7 @@ public class AlertRules {
             ? before
             : tellThresholds(before, limit, row, percent, version);
     watch = wasHidden ? watch : tellDenial(watch, limit, row, percent, count.sum().denials());
-    watch = tellBalance(watch, limit, row);
+    watch = tellBalance(watch, limit, row, count.sum().lateWork());
     if (!row.closed() || (row.remaining() > 0 && hasCreditToHandOn(limit, count.budget()))) {
       return watch;
     }
@@ -386,11 +386,11 @@ public class AlertRules {
     return null;
   }
 
-  private AlertWatch tellBalance(AlertWatch watch, Limit limit, LimitUsage row) {
+  private AlertWatch tellBalance(AlertWatch watch, Limit limit, LimitUsage row, long lateWork) {
     Allotment pool = home.peek(watch.budget());
     ArmedBalance armed = watch.history().uncensused().balance();
     if (armed != null && (!limit.live() || pool.period().endMs() <= nowMs)) {
-      return tell(armed, watch.cap() - watch.history().takenOver(), watch, row)
+      return tell(armed, watch.cap() - watch.history().takenOver() + lateWork, watch, row)
           .with(watch.history().uncensused().withBalance(armed.afterACensus()));
     } else if (limit.spec().extras().lowBalance() == 0 || !runs(limit, pool)) {
       return watch;
@@ -464,10 +464,7 @@ public class AlertRules {
       }
       int percent = AlertGauge.percent(ledger, home, watch, work);
       watch = tellThresholds(watch, limit, row, percent, home.roomVersion());
-      // A receiver would pay once for each idle period of an outage.
-      boolean wasIdle =
-          withTakenOver(watch, work) == 0 && pool.period().endMs() <= ledger.entryTimeMs();
-      watch = wasIdle ? watch : tellBalance(watch, limit, row);
+      watch = tellBalance(watch, limit, row, 0);
     }
     return new Alerts(List.of(watch), raised);
   }

@@ -322,6 +322,7 @@ record ClaimCommands(
     Claim claim = pending.claim();
     if (verdict.kind() == Verdict.Kind.GRANTED) {
       effects.countPaid(account, claim, verdict);
+      LateWork.note(ledger, account, pending);
       if (claim.refund() != null) {
         Refunds.count(ledger, account, pending, claim.refund());
         new AlertWork(ledger, account).review();

@@ -152,6 +152,7 @@ final class HoldRules {
       return Outcome.Plain.SHORT;
     }
     effects.countAlone(account, ask, verdict);
+    LateWork.note(ledger, account, hold, work);
     lookIfOverdue(account, hold);
     Fit fit = Fit.of(work, ask, verdict, account.limitSet());
     own.count(ask, fit.charged());
@@ -243,6 +244,7 @@ final class HoldRules {
         Verdict.GRANTED,
         account.keepsOrder() ? holds.endOf(hold, ledger.timeMs()) : hold.expiresAtMs(),
         hold.id());
+    LateWork.note(ledger, account, hold, work);
     lookIfOverdue(account, hold);
     if (hold.details() != null) {
       budgetsOf(account, hold).count(hold.askToEnd(work), work);

@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.toCollection;
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Periods;
+import io.tallyhall.ledger.budget.Uncensused.ArmedBalance;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.state.LedgerState;
@@ -52,11 +54,28 @@ public final class WatchChain {
           AlertWatch missed =
               AlertWatch.of(budget, next.endMs(), home.peek(budget).pool().cap())
                   .keeping(watch.percentagesOf(limit));
+          missed = ledger.usesFormat9() ? withItsBalance(home, limit, missed) : missed;
           watches.add(missed);
           ended.add(missed);
         }
       }
     }
+  }
+
+  /** No look met that period while it ran, unless a wallet's step did. */
+  private static AlertWatch withItsBalance(Account home, Limit limit, AlertWatch missed) {
+    Allotment pool = home.peek(missed.budget());
+    long below = limit.spec().extras().lowBalance();
+    long size = pool.pool().size();
+    if (size == 0
+        || size >= below
+        || !limit.wasLiveIn(pool.period())
+        || home.wallets().openFor(limit) != null
+        || home.changeDueAtMs() <= pool.period().startMs()) {
+      return missed;
+    }
+    var armed = new ArmedBalance(new LowBalance(home, limit, pool).id(), below, false);
+    return missed.with(missed.history().uncensused().withBalance(armed));
   }
 
   /** With one for each period that has ended unwatched. */

@@ -110,9 +110,8 @@ final class Limits {
     wanted.values().forEach(terms -> enter(terms, true, nowMs));
   }
 
-  void lookForAlerts(boolean isDown, long nowMs) {
-    var outlook = new Watcher.Outlook(isSplit, isDown, nowMs);
-    wallets.values().forEach(wallet -> wallet.lookForAlerts(outlook, alerts));
+  void lookForAlerts() {
+    wallets.values().forEach(wallet -> wallet.lookForAlerts(isSplit, alerts));
     subjects.forEach((name, subject) -> subject.lookForAlerts(name, alerts));
   }
 

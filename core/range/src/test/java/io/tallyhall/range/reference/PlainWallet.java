@@ -189,8 +189,8 @@ final class PlainWallet {
     }
   }
 
-  void lookForAlerts(Watcher.Outlook outlook, DueAlerts due) {
-    watcher.look(periods, outlook, due);
+  void lookForAlerts(boolean isSplit, DueAlerts due) {
+    watcher.look(periods, isSplit, due);
   }
 
   void noteLimit() {

@@ -15,7 +15,7 @@ public final class Reference {
   public String take(Step step) {
     limits.isSplit |= step == Step.Aside.SPLIT;
     String answer = answer(step);
-    limits.lookForAlerts(false, nowMs);
+    limits.lookForAlerts();
     return answer;
   }
 
@@ -38,8 +38,7 @@ public final class Reference {
       case Step.Resize it -> limits.override(it, nowMs);
       case Step.Change it -> change(it);
       case Step.Leave _ -> leave();
-      case Step.Wait it ->
-          waitUntil(it.untilMs() + Step.LATENESS_MS, it.health() != Step.Health.UP);
+      case Step.Wait it -> waitUntil(it.untilMs() + Step.LATENESS_MS);
       case Step.Aside _ -> "ok";
     };
   }
@@ -81,13 +80,13 @@ public final class Reference {
   }
 
   /** At one instant, holds end first, then credit, then periods, and then the waiting change. */
-  private String waitUntil(long untilMs, boolean isDown) {
+  private String waitUntil(long untilMs) {
     while (nowMs < untilMs) {
       long tickMs = Math.min(untilMs, (nowMs / Step.TICK_MS + 1) * Step.TICK_MS);
       nowMs = jobs.values().stream().mapToLong(Job::expiresAtMs).reduce(tickMs, Math::min);
       limits.wallets.values().forEach(wallet -> wallet.noteLive(nowMs));
       jobs.values().stream().filter(job -> job.expiresAtMs() == nowMs).forEach(Job::expire);
-      limits.lookForAlerts(isDown, nowMs);
+      limits.lookForAlerts();
       for (PlainWallet wallet : limits.wallets.values()) {
         wallet.expireCredit(nowMs);
         wallet.endPeriods(nowMs);
@@ -98,7 +97,7 @@ public final class Reference {
         limits.change(pending, nowMs);
         pending = null;
       }
-      limits.lookForAlerts(isDown, nowMs);
+      limits.lookForAlerts();
     }
     return "ok";
   }

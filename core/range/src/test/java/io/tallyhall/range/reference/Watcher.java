@@ -23,7 +23,6 @@ final class Watcher {
 
   private final Map<Period, Watch> watches = new HashMap<>();
   private final Set<List<Object>> lowFundings = new HashSet<>();
-  private final Set<List<Object>> toldFundings = new HashSet<>();
   private String latestGrant = "";
   private long size = -1;
   private int resizes;
@@ -59,7 +58,7 @@ final class Watcher {
         current.total(Span::paid) + current.room() + takenOver(watchOf(current));
   }
 
-  void look(List<Period> periods, Outlook outlook, DueAlerts due) {
+  void look(List<Period> periods, boolean isSplit, DueAlerts due) {
     for (Period period : periods) {
       Watch watch = watchOf(period);
       if (watch.isTold) {
@@ -78,7 +77,7 @@ final class Watcher {
         long work = period.total(Span::work) + takenOver;
         for (int percent : watch.thresholds.look(work, watch.limit, watch.alerting.at())) {
           var kind = new DueAlerts.Kind("threshold", name, period.endMs, percent);
-          if (outlook.isSplit()) {
+          if (isSplit) {
             // A census may not see the moment in which it was not reached.
             due.addOnce(kind);
           } else {
@@ -87,7 +86,7 @@ final class Watcher {
         }
       }
       if (runs) {
-        lookAtBalance(period, periods, outlook, due);
+        lookAtBalance(period, periods, due);
       }
       if (period.isFinal && watch.alerting.isOn()) {
         tellAsFinal(period, watch, due);
@@ -112,7 +111,7 @@ final class Watcher {
   }
 
   /** Once for each funding. Holds count as unspent, except where their credit has ended. */
-  private void lookAtBalance(Period period, List<Period> periods, Outlook outlook, DueAlerts due) {
+  private void lookAtBalance(Period period, List<Period> periods, DueAlerts due) {
     Terms terms = period.limit.terms;
     resizes += terms.size() == size ? 0 : 1;
     size = terms.size();
@@ -130,12 +129,7 @@ final class Watcher {
       var kind = new DueAlerts.Kind("low_balance", terms.name(), 0, 0);
       List<Object> funding = List.of(latestGrant, resizes, size > 0 ? period.endMs : 0);
       if (lowFundings.add(funding)) {
-        due.allow(kind);
-      }
-      // An idle period asks for no top-up if it is over before the next look.
-      if ((period.billed > 0 || !(outlook.isDown() || period.endMs <= outlook.nowMs()))
-          && toldFundings.add(funding)) {
-        due.demand(kind);
+        due.add(kind);
       }
     }
   }
@@ -151,7 +145,4 @@ final class Watcher {
   private Watch watchOf(Period period) {
     return watches.computeIfAbsent(period, _ -> new Watch());
   }
-
-  /** What the cluster can see. */
-  record Outlook(boolean isSplit, boolean isDown, long nowMs) {}
 }
