@@ -700,7 +700,12 @@ public sealed interface Request {
 
   /** One range's open holds from {@code position} on; answered by {@link Answer.Holds}. */
   record ListHolds(
-      String workspace, Position position, int max, boolean withLimits, boolean withReports)
+      String workspace,
+      Position position,
+      int max,
+      boolean withLimits,
+      boolean withReports,
+      Party party)
       implements OnWorkspace {
     /** A page ends once its holds name this many meters and limits, so that it fits a frame. */
     public static final int MOST_NAMES = 24_000;
@@ -713,7 +718,18 @@ public sealed interface Request {
       this(workspace, position, max, withLimits, false);
     }
 
+    public ListHolds(
+        String workspace, Position position, int max, boolean withLimits, boolean withReports) {
+      this(workspace, position, max, withLimits, withReports, Party.NONE);
+    }
+
+    /** The holds of that party's subject. They name no limit of another member. It has one page. */
+    public static ListHolds of(String workspace, Party party, int max) {
+      return new ListHolds(workspace, party.positionIn(workspace), max, true, true, party);
+    }
+
     public ListHolds {
+      Rules.check(party.isNone() || withReports, "a subject's holds come with their reports");
       Rules.check(withLimits || !withReports, "holds' reports come only with their limits");
       Rules.checkWorkspace(workspace);
       Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE);

@@ -2,6 +2,7 @@ package io.tallyhall.wire;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.PurgedSpan;
 import io.tallyhall.api.Request;
@@ -19,6 +20,7 @@ final class ListingCodec implements FeatureCodec {
   private static final int LIST_WORKSPACES = 23;
   private static final int LIST_HOLDS_WITH_LIMITS = 27;
   private static final int LIST_HOLDS_WITH_REPORTS = 48;
+  private static final int LIST_HOLDS_OF_PARTY = 49;
   private static final int LIST_WORKSPACES_WITH_PURGED = 73;
 
   // The tags of answers.
@@ -32,7 +34,10 @@ final class ListingCodec implements FeatureCodec {
 
   @Override
   public boolean write(Request request, ByteWriter out) {
-    if (request instanceof Request.ListHolds r) {
+    if (request instanceof Request.ListHolds r && !r.party().isNone()) {
+      r.party().write(out.u8(LIST_HOLDS_OF_PARTY).string(r.workspace()));
+      out.varint(r.max());
+    } else if (request instanceof Request.ListHolds r) {
       int plain = r.withLimits() ? LIST_HOLDS_WITH_LIMITS : LIST_HOLDS;
       r.position()
           .write(out.u8(r.withReports() ? LIST_HOLDS_WITH_REPORTS : plain).string(r.workspace()));
@@ -58,6 +63,8 @@ final class ListingCodec implements FeatureCodec {
               in.upTo(Integer.MAX_VALUE),
               tag != LIST_HOLDS,
               tag == LIST_HOLDS_WITH_REPORTS);
+      case LIST_HOLDS_OF_PARTY ->
+          Request.ListHolds.of(Fields.readText(in), Party.read(in), in.upTo(Integer.MAX_VALUE));
       case READ_ALLOTMENTS -> new Request.ReadAllotments(Fields.readText(in), Position.read(in));
       case LIST_WORKSPACES, LIST_WORKSPACES_WITH_PURGED ->
           new Request.ListWorkspaces(

@@ -1,5 +1,6 @@
 package io.tallyhall.range;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
@@ -17,6 +18,7 @@ import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.SubjectKey;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,20 @@ class SubjectsTest {
 
   private static Request.Decide reserve(String key, long amount, long ttlMs, Party party) {
     return Request.Decide.reserve(Rig.SHOP, key, Rig.tokens(amount), ttlMs).by(party);
+  }
+
+  @Test
+  void aSubjectsHoldsNameNoLimitOfAnotherMember() {
+    rig.ask(new Request.PutLimit(Rig.SHOP, "keys", DAILY.withPer(Per.MEMBER), 10, null, 0));
+    Party one = Party.of(ann.subject(), "one");
+    rig.ask(reserve("own", 1, HOUR_MS, one));
+    rig.ask(reserve("beside", 2, HOUR_MS, Party.of(ann.subject(), "two")));
+    rig.ask(reserve("of bob", 3, HOUR_MS, Party.of(bob.subject(), "one")));
+
+    var page = (Answer.Holds) rig.ask(Request.ListHolds.of(Rig.SHOP, one, 10));
+    assertThat(page.holds())
+        .map(it -> it.key() + " " + new TreeSet<>(requireNonNull(it.limits())))
+        .containsExactlyInAnyOrder("own [each, keys, tokens]", "beside [each, tokens]");
   }
 
   private Status status(Request request) {

@@ -163,7 +163,7 @@ public final class DenialWaits {
               .thenCombine(
                   ofParty == null
                       ? completedFuture(Reading.NONE)
-                      : fresh(ofParty, () -> readParty(request, reader)),
+                      : fresh(ofParty, () -> readParty(request, ofParty.storm, reader)),
                   (whole, own) ->
                       denied.suspended() && !denied.replayed() && !whole.foresees()
                           ? OptionalLong.empty()
@@ -220,19 +220,31 @@ public final class DenialWaits {
     return denials.reading;
   }
 
-  /** Its own range can tell, so this costs no census. Its holds are not listed. */
-  private static CompletableFuture<Reading> readParty(Request.Decide request, Reader reader) {
+  /** Its own range can tell, so this costs no census. */
+  private static CompletableFuture<Reading> readParty(
+      Request.Decide request, boolean shared, Reader reader) {
     CompletableFuture<Reading> reading = new CompletableFuture<>();
     reader.timer.after(PATIENCE_MS, () -> reading.complete(Reading.NONE));
     PartyUsage.add(
         new Answer.Usage(List.of()),
         request.party().usageReads(request.workspace()),
         reader.ask,
-        usage -> reading.complete(new Reading(usage, null)));
-    return reading;
+        usage -> reading.complete(new Reading(usage, List.of())));
+    return reading.thenCompose(
+        read ->
+            mayNeedHolds(request, read, shared)
+                ? reader
+                    .read(Request.ListHolds.of(request.workspace(), request.party(), MOST_HOLDS))
+                    .thenApply(
+                        answer ->
+                            new Reading(
+                                read.usage,
+                                answer instanceof Answer.Holds page
+                                    ? byExpiry(page.holds())
+                                    : null))
+                : completedFuture(read));
   }
 
-  /** A storm's reading is shared, so it has the holds whatever this request needs. */
   private CompletableFuture<Reading> readWorkspace(
       Request.Decide request, Denials denials, Reader reader) {
     boolean shared = denials.storm;
@@ -241,16 +253,25 @@ public final class DenialWaits {
         .thenCompose(
             answer -> {
               Reading reading = new Reading(answer, List.of());
-              Answer.Outlook outlook = reading.outlook();
-              return outlook != null
-                      && (shared
-                          ? !outlook.narrowed().isEmpty()
-                              || outlook.limits().stream().anyMatch(limit -> limit.held() > 0)
-                          : needsHolds(request, outlook, outlook.limits()))
+              return mayNeedHolds(request, reading, shared)
                   ? holdsFor(denials, request.workspace(), reader)
                       .thenApply(holds -> new Reading(answer, holds))
                   : completedFuture(reading);
             });
+  }
+
+  /** A storm's reading is shared, so it has the holds whatever this request needs. */
+  private static boolean mayNeedHolds(Request.Decide request, Reading reading, boolean shared) {
+    Answer.Outlook outlook = reading.outlook();
+    return outlook != null
+        && (shared
+            ? !outlook.narrowed().isEmpty()
+                || outlook.limits().stream().anyMatch(limit -> limit.held() > 0)
+            : needsHolds(request, outlook, outlook.limits()));
+  }
+
+  private static List<Answer.OpenHold> byExpiry(List<Answer.OpenHold> holds) {
+    return holds.stream().sorted(Comparator.comparingLong(Answer.OpenHold::expiresAtMs)).toList();
   }
 
   private static boolean needsHolds(
@@ -279,7 +300,7 @@ public final class DenialWaits {
     }
     List<LimitUsage> rows = new ArrayList<>();
     List<RoomAhead> ahead = new ArrayList<>();
-    List<Answer.OpenHold> holds = List.of();
+    Map<String, List<Answer.OpenHold>> holds = new HashMap<>();
     List<String> narrowed = new ArrayList<>();
     long leastWaitMs = 0;
     long fromMs = nowMs;
@@ -292,13 +313,13 @@ public final class DenialWaits {
             leastWaitMs = UNKNOWN_WAIT_MS;
           } else {
             rows.add(row);
+            holds.put(row.name(), requireNonNullElse(reading.holds, List.of()));
           }
         }
         ahead.addAll(outlook.ahead());
         narrowed.addAll(outlook.narrowed());
         fromMs = Math.max(fromMs, outlook.openFromMs());
         untilMs = Math.min(untilMs, outlook.openUntilMs());
-        holds = requireNonNullElse(reading.holds, holds);
       }
     }
     long atMs =
@@ -343,8 +364,7 @@ public final class DenialWaits {
           if (page.next() != null && found.size() < MOST_HOLDS) {
             readHolds(reader, workspace, page.next(), found, done);
           } else {
-            found.sort(Comparator.comparingLong(Answer.OpenHold::expiresAtMs));
-            done.complete(found);
+            done.complete(byExpiry(found));
           }
         });
   }

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * When amounts will fit every limit at once, if nobody spends or changes anything meanwhile.
@@ -50,19 +51,22 @@ record RoomForecast(
   }
 
   /**
-   * Or {@link Answer#NEVER}. {@code holds} are in the order of their expiry, and may be only some
+   * Or {@link Answer#NEVER}. A limit's holds are in the order of their expiry, and may be only some
    * of the open ones. A storm asks this for every denial, so it reads no more of them than it
    * needs.
    */
-  long fitsAtMs(List<Answer.OpenHold> holds, long nowMs) {
+  long fitsAtMs(Map<String, List<Answer.OpenHold>> holdsByLimit, long nowMs) {
+    Function<String, List<Answer.OpenHold>> holds =
+        name -> holdsByLimit.getOrDefault(name, List.of());
     Map<String, Long> fitsFromMs = new HashMap<>();
-    usage.forEach(row -> fitsFromMs.put(row.name(), fitsFromMs(row, holds, nowMs)));
+    usage.forEach(
+        row -> fitsFromMs.put(row.name(), fitsFromMs(row, holds.apply(row.name()), nowMs)));
     long atMs = fitsFromMs.values().stream().reduce(nowMs, Math::max);
     for (RoomAhead next : ahead) {
       if (atMs < next.fromMs()) {
         break;
       }
-      fitsFromMs.put(next.name(), fitsFromMs(next, holds, nowMs));
+      fitsFromMs.put(next.name(), fitsFromMs(next, holds.apply(next.name()), nowMs));
       atMs = fitsFromMs.values().stream().reduce(Math.max(nowMs, next.fromMs()), Math::max);
     }
     return atMs;

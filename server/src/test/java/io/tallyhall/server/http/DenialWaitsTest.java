@@ -222,6 +222,19 @@ class DenialWaitsTest {
   }
 
   @Test
+  void aSubjectWaitsForItsOwnHolds() {
+    usage = List.of(limit(10, 0, 9, 10, MONTH));
+    holds.add(hold(9, 1_000));
+    usageOfAnn = List.of(new LimitUsage("each", "t", 5, 0, 5, 5, 1, NOW + MONTH, false, false, 0));
+    assertThat(
+            waits.find(
+                Request.Decide.charge("w", "k", Amounts.of("t", 2)).by(Party.of("ann")),
+                new Answer.Denied(NOW, "l", NOW + MONTH, false),
+                new DenialWaits.Reader(this::answer, (_, task) -> timers.add(task))))
+        .isCompletedWithValue(OptionalLong.of(40_000 + RoomForecast.EXPIRY_SLACK_MS));
+  }
+
+  @Test
   void goesByTheRoomThatHomeForesees() {
     usage = List.of(limit(10, 10, 0, 10, MINUTE));
     ahead =
@@ -267,7 +280,9 @@ class DenialWaitsTest {
   /** Each hold lies in a range of its own. */
   private void answer(Request request, Consumer<Answer> reply) {
     asked.add(request);
-    if (request instanceof Request.ListHolds list) {
+    if (request instanceof Request.ListHolds list && !list.party().isNone()) {
+      reply.accept(new Answer.Holds(List.of(hold(4, 40_000), hold(1, 20_000)), null));
+    } else if (request instanceof Request.ListHolds list) {
       int index = (int) list.position().keyLow();
       Position next = new Position(list.position().workspace(), 0, index + 1L);
       if (index != silentRange) {

@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.command.Details;
 import io.tallyhall.ledger.command.Hold;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.state.LedgerState;
@@ -85,18 +89,17 @@ public final class RangeListings {
       return HomeCalls.noSuchWorkspace();
     }
     HoldPage page = new HoldPage(request.max());
-    ledger
-        .holds()
-        .scan(
-            request.position(),
-            hold -> hold.position().workspace() == account.slot().workspace() && page.add(hold));
-    Position next =
-        page.next != null ? page.next : after(ledger, request.position().lastOfWorkspace());
+    Party party = request.party();
+    Position from = party.isNone() ? request.position() : request.position().firstOfSubject();
+    Bounds wanted = party.isNone() ? Bounds.ofWorkspace(from) : Bounds.ofSubject(from);
+    ledger.holds().scan(from, hold -> wanted.contains(hold.position()) && page.add(hold));
+    Position next = page.next != null ? page.next : after(ledger, wanted.last());
     return new Answer.Holds(
         page.holds.stream()
             .filter(
                 hold ->
                     hold.rank() == account.slot().keyLow() && hold.expiresAtMs() > ledger.timeMs())
+            .filter(hold -> party.isNone() || countsFor(hold, party, Per.SUBJECT))
             .map(
                 hold ->
                     new Answer.OpenHold(
@@ -104,10 +107,16 @@ public final class RangeListings {
                         account.limitSet().amountsOf(hold.cost()),
                         hold.decidedAtMs(),
                         hold.expiresAtMs(),
-                        request.withLimits() ? limitsNow(account, hold, ledger.timeMs()) : null,
+                        request.withLimits()
+                            ? limitsNow(account, hold, party, ledger.timeMs())
+                            : null,
                         request.withReports() ? reportedBy(account, hold) : null))
             .toList(),
-        next);
+        party.isNone() ? next : null);
+  }
+
+  private static boolean countsFor(Hold hold, Party party, Per level) {
+    return Details.partyOf(hold.details()).upTo(level).equals(party.upTo(level));
   }
 
   private static Amounts reportedBy(Account account, Hold hold) {
@@ -117,11 +126,12 @@ public final class RangeListings {
   }
 
   /** A limit that was put after the hold did not admit it, though it caps the same meter. */
-  private static List<String> limitsNow(Account account, Hold hold, long nowMs) {
+  private static List<String> limitsNow(Account account, Hold hold, Party party, long nowMs) {
     return IntStream.range(0, hold.limits().length)
         .filter(i -> hold.periods().get(i).contains(nowMs))
         .mapToObj(i -> account.limitSet().limit(hold.limits()[i]))
         .filter(Limit::live)
+        .filter(limit -> party.isNone() || countsFor(hold, party, limit.spec().per()))
         .map(Limit::name)
         .toList();
   }
