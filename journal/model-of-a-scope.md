@@ -13,7 +13,7 @@ Each client's tally (`_tally.py`, `tally.ts`, `WorkTally`) has these figures, fo
 | Estimated | The exact totals or the caller's estimates, whichever is higher, and on top each open call's estimate. | Growth, the cap, and the bill once the scope has ended. |
 | Adopted | What a bill has carried. It is a floor, and nothing is ever added to it. | |
 | Totals | Exact or adopted, whichever is higher. | Every bill, and the spool. |
-| For a report | The totals, and while the hold is open also the least that the open calls' text will cost. After a close, all that is estimated. | Running reports. |
+| For a report | The totals, and while the hold is open also the least that the open calls' text will cost. While a JVM exits, all that is estimated. | Running reports. |
 
 1. A model call has one share of the tally, and each chunk or usage replaces it. No call reads the scope's totals.
 2. Estimates are adopted only when no usage can come: at the scope's end, when it is abandoned, or when Python or Node.js exits.
@@ -49,8 +49,36 @@ A second model tried it on 14 texts, in 12 kinds of chunk, with three tokenizers
 It is a floor of the whole reply, and is not added to a running usage, which may be ahead of its text. Rule 3 mends the rest on a healthy cluster.
 The spool gets no floor, since a bill that another process has read cannot be taken back.
 
-**What stays.** A kill loses the prompt's estimate, because any part of it may turn out cached, the reply above its floor, and all estimates of an unchecked stream (`kill-loses-a-models-prompt`).
-And if the hold expires in an outage, what was reported stands even if the usage is lower (`expired-hold-keeps-a-reported-estimate`). That takes a close with a stream under way. So does a spool's running bill that somebody settles before the usage comes.
+**What stays, and why it must.** A kill loses the prompt's estimate, the reply above its floor, and all estimates of an unchecked stream (`kill-loses-a-models-prompt`). No fix is possible that never bills more than the usage:
+
+1. Take two runs that are alike until the caller's last report. In one it is killed. In the other it is cut off for longer than its hold lasts, and then gets the usage.
+2. The cluster sees the same in both, so the expiry bills the same, and `used` never falls.
+3. So that bill must be no more than any usage that can still come, on each meter.
+4. For the prompt that bound is 0. All of it may turn out cached, or none, and a server may truncate it or leave cached tokens out of its count. For the reply it is the floor.
+
+A refund of the excess would escape step 2 only while the caller lives to ask for it. It would use up the key's one refund, and come after a period may have turned final.
+
+## What a close does with estimates
+
+At a close the process may end at once, or the stream may go on to its usage. At first a close put the estimates on the open hold or into the spool, where [an outage made them stand](bugs/close-leaves-an-estimate-above-the-usage.md).
+The argument above holds here too, so they must leave the process at its very last moment.
+
+| Runtime | That moment | So |
+|---|---|---|
+| Python | The exit hook, or `os._exit`, which the client wraps | They are billed then. |
+| Node.js | `beforeExit`, or `exit`, in which no event loop runs | In `exit` a worker sends them while the main thread waits. Only logging them would have lost every open stream's prompt at each `await close(); process.exit()`. |
+| The JVM | None. Exit hooks run side by side, none can tell whether others still run, and the halt follows the last. | From the start of the exit they go on the open hold or into a folder, where a usage can replace them. |
+
+So one case stays (`jvm-exit-keeps-an-estimate-in-an-outage`): a JVM exits, another hook lets the stream finish, and the cluster is away when the usage comes.
+The only ways to close it are to bill no estimate at any JVM's exit, which loses every open stream's prompt at each deploy without a drain, or to stop the streams, which breaks every drain.
+
+## After a release
+
+| Option | Verdict |
+|---|---|
+| Record the work as it comes | Three lines, but it spreads the work over a key for each 0.7 s, so the record key would no longer refund it. It serves where the next is refused. |
+| A second hold beside the record, released at the end | If that release is lost, the work is billed twice. |
+| **A new hold under the record key** | Chosen. It reserves nothing, so only a suspension denies it, and then grows with the work. The scope goes on as before, under another key. |
 
 ## Other choices
 

@@ -93,7 +93,7 @@ for language, (start, source) in CALLERS.items():
     caller.expect("streaming")
     if language == "java":
         caller.process.terminate()
-    require(eventually(lambda at=folder: spooled(at), 20), "the estimate was not spooled")
+        require(eventually(lambda at=folder: spooled(at), 20), "the estimate was not spooled")
     caller.tell()
     caller.wait()
 wake(nodes)

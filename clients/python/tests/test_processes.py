@@ -32,6 +32,7 @@ class Node(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.calls: list[tuple[str, str, int]] = []
+        self.bills: list[dict[str, int]] = []
         self.requests: list[tuple[str, str | None]] = []
 
     def run(self, program: str) -> None:
@@ -49,6 +50,7 @@ class Handler(BaseHTTPRequestHandler):
         self.server.calls += [
             (f"/v1/{c['op']}", c["workspace"], self.client_address[1]) for c in calls
         ]
+        self.server.bills += [c["amounts"] for c in calls if c["op"] == "report"]
         self.server.requests.append((self.path, self.headers["authorization"]))
         answers = [
             (ALLOWED if call["op"] in ("charge", "reserve") else agree(call))
@@ -301,6 +303,31 @@ hold = (scope := tallyhall.Client({node.url!r}).stream_reservation("w", {ONE})).
 """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
     assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/report", "/v1/report"]
+
+
+@pytest.mark.parametrize("ending", ["sys.exit()", "os._exit(0)"])
+def test_a_close_leaves_estimates_to_the_exit(node: Node, ending: str) -> None:
+    node.run(f"""
+client = tallyhall.Client(url)
+hold = (scope := client.stream_reservation("w", {ONE})).__enter__()
+hold.estimate({{"tokens": 7}})
+client.close()
+{ending}
+""")
+    assert node.bills == [{"tokens": 0}, {"tokens": 7}]
+
+
+def test_a_usage_after_the_exit_hook_bills_no_token_twice(node: Node) -> None:
+    amounts = {"input_tokens": 10, "cached_tokens": 0, "output_tokens": 9}
+    program = f"""
+import atexit
+atexit.register(lambda: call.used(12, 8, 5))
+{IMPORT}
+hold = (scope := tallyhall.Client({node.url!r}).stream_reservation("w", {amounts})).__enter__()
+call = tallyhall.ModelCall(hold, "word" * 10)
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
+    assert node.bills[-1] == {"input_tokens": 10, "cached_tokens": 2, "output_tokens": 5}
 
 
 def test_a_daemon_threads_scope_that_succeeds_after_the_last_bills_is_logged(node: Node) -> None:

@@ -127,18 +127,17 @@ def test_a_file_stays_until_its_successor_is_synced(
     assert synced == [((tmp_path / second).stat().st_ino, True), (tmp_path.stat().st_ino, True)]
 
 
-@pytest.mark.parametrize("used", [4, 0])
-def test_a_file_with_estimates_waits_for_no_sync(
-    used: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(SpoolFolder, "sync", lambda _: None)
-    client = Client(URLS, timeout=60, transport=Script(AWAY), unchecked=Unchecked(NINE, tmp_path))
+def test_a_close_hands_no_estimate_to_the_spool() -> None:
+    queue: list[str] = []
+    unchecked = Unchecked(NINE, queue.append)
+    client = Client(URLS, timeout=60, transport=Script(AWAY), unchecked=unchecked)
     with client.stream_reservation("w", NINE, unchecked_after=8) as hold:
+        hold.use("tokens", 2)
         hold.estimate({"tokens": 7})
         client.close()
-        assert kept_in(tmp_path) == [7]
-        hold.set({"tokens": used})
-    assert kept_in(tmp_path) == ([used] if used else [])
+        assert {json.loads(bill)["amounts"]["tokens"] for bill in queue} == {2}
+        hold.set({"tokens": 4})
+    assert {json.loads(bill)["amounts"]["tokens"] for bill in queue} == {2, 4}
 
 
 def test_a_new_runtime_without_the_folder_still_charges(

@@ -55,6 +55,9 @@ export class ModelCall {
   #bytes = 0;
   #chunks = 0;
   #gaps = 0;
+  /** The estimate of the prompt that was billed, as not cached, when the work was abandoned. */
+  #billedInput = 0;
+  #adoptions = 0;
   #hasInput = false;
   #inputIsFinal = false;
   #outputIsCurrent = false;
@@ -169,7 +172,12 @@ export class ModelCall {
 
   #count(makesRoom: boolean): void {
     const isApart = this.#hasInput && "cached_tokens" in this.#scope.totals;
-    const cached_tokens = isApart ? Math.min(this.#cached, this.#input) : 0;
+    if (this.#adoptions !== this.#scope.adoptions) {
+      this.#adoptions = this.#scope.adoptions;
+      this.#billedInput = Math.max(this.#billedInput, this.#share.estimated.input_tokens ?? 0);
+    }
+    const unbilled = Math.max(0, this.#input - this.#billedInput);
+    const cached_tokens = isApart ? Math.min(this.#cached, unbilled) : 0;
     const output_tokens = this.#outputIsCurrent ? 0 : tokensIn(this.#bytes);
     const isFinal = cached_tokens > 0 || (this.#inputIsFinal && !this.#hasTextSinceUsage);
     const input: Amounts = { input_tokens: this.#input - cached_tokens };

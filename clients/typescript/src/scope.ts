@@ -1,4 +1,4 @@
-import { amountOf, beyond, checkedAmounts, exceeds, highest } from "./amounts.js";
+import { amountOf, beyond, checkedAmounts, exceeds, highest, mapAmounts } from "./amounts.js";
 import type { Amounts, Check, Decision, Extension, Rejected, Usage } from "./answers.js";
 import { Calls } from "./calls.js";
 import { refusalBehind } from "./doubt.js";
@@ -67,6 +67,9 @@ export class Scope implements Reservation {
   #isSpooled = false;
   #recordKey?: string;
   #isAbandoned = false;
+  #outlastsClient = false;
+  /** The reserve of the hold that stands in for a released one, until it is decided. */
+  #standIn?: ReserveOptions;
   readonly #log: ScopeLog;
   readonly #tally: Tally;
   readonly #options: ReserveOptions;
@@ -131,6 +134,22 @@ export class Scope implements Reservation {
 
   get hasEnded(): boolean {
     return this.#tally.hasEnded;
+  }
+
+  get adoptions(): number {
+    return this.#tally.adoptions;
+  }
+
+  /** Whether a closed client has left estimates, which one final report can bill. */
+  get leavesEstimates(): boolean {
+    const tally = this.#tally;
+    const isPlain = !this.unchecked && !this.#standIn && !exceeds(tally.sent, tally.estimated());
+    return (
+      this.#outlastsClient &&
+      tally.mayGetUsage() &&
+      isPlain &&
+      this.resender.destinations.length > 0
+    );
   }
 
   get estimated(): Amounts {
@@ -249,9 +268,9 @@ export class Scope implements Reservation {
   }
 
   async #askForRoom(hold: Amounts, withinMs: number): Promise<Settled | Check> {
-    const [{ workspace, details }, totals] = [this.#log, this.#tally.beginReport()];
+    const [{ workspace, holdKey, details }, totals] = [this.#log, this.#tally.beginReport()];
     const calls = this.#calls(withinMs);
-    const answer = await calls.report(workspace, this.key, totals, { ttlMs: this.#ttlMs, hold });
+    const answer = await calls.report(workspace, holdKey, totals, { ttlMs: this.#ttlMs, hold });
     if (answer.status !== "reported" || answer.hold === "open" || this.#tally.hasEnded) {
       return answer;
     }
@@ -321,23 +340,37 @@ export class Scope implements Reservation {
     return result;
   }
 
-  /** For a client that closes. Estimates stay on the open hold, which bills them if it expires. */
+  /** For a client that closes. A usage may yet come, so estimates wait for it or for the exit. */
   async makeLastBill(): Promise<unknown> {
     const [tally, spool] = [this.#tally, this.#fallback?.spool];
-    if (this.#isAbandoned || !tally.pledge()) {
+    this.#outlastsClient = true;
+    if (this.#isAbandoned || !tally.mayGetUsage()) {
       return this.settle(true);
     }
-    const totals = tally.beginReport();
     const answer = this.unchecked
       ? undecided("unknown", "the spool did not take it")
-      : await this.#report(totals, this.#calls(spool && SPOOLED_BILL_MS));
+      : await this.#report(tally.beginReport(), this.#calls(spool && SPOOLED_BILL_MS));
     if (tally.hasEnded || !(isBilled(answer) || isUndecided(answer))) {
       return this.settle(true);
     }
+    const { totals } = tally;
     if (isUndecided(answer) && !(await this.#keepRunning(totals)) && sumOf(totals) > 0) {
       this.#gaveUpOn(this.#billFor(totals), answer);
     }
     return undefined;
+  }
+
+  /** For `process.exit()`, as a batch takes it. */
+  reportAtExit() {
+    this.#tally.adopt(true);
+    const [, { workspace, key, amounts, firstSentAt }] = this.#tally.beginBill();
+    return { op: "report", workspace, key, amounts, final: true, first_sent_at: firstSentAt };
+  }
+
+  heardAtExit(answer?: AnyAnswer): void {
+    if (answer?.status === "committed") {
+      this.#conclude(this.#tally.totals, answer as Settled);
+    }
   }
 
   /** No usage can come any more. */
@@ -387,7 +420,7 @@ export class Scope implements Reservation {
     for (const { call, key } of tally.due()) {
       if (this.#fallback && call === "report") {
         void this.#leaveToSpool(this.#fallback.spool, tally.totals);
-      } else if (tally.hasEnded || !tally.isPledged || !tally.isSafe(tally.totals)) {
+      } else {
         this.#conclude(this.#tally.nextTotals(), { ...undecided("unknown", why), key });
       }
     }
@@ -451,7 +484,7 @@ export class Scope implements Reservation {
     [this.#tally.covered, this.#isSpooled, this.#spooled] = [totals, true, undefined];
     const message = "the spool has the bill, and will settle it";
     this.settlement = { ...undecided("unknown", message), key: bill.key };
-    return spool.takeOver(this.#kept(totals), bill, this.#tally.isPledged);
+    return spool.takeOver(this.#kept(totals), bill);
   }
 
   #guard(totals: Amounts): ReturnType<typeof setTimeout> | undefined {
@@ -459,15 +492,15 @@ export class Scope implements Reservation {
   }
 
   #keepUnlessSafe(totals: Amounts): void {
-    if (!this.#tally.isSafe(totals) && exceeds(this.#tally.forSpool(), this.#spooled ?? {})) {
-      void this.#keepRunning(this.#tally.forSpool());
+    if (!this.#tally.isSafe(totals) && exceeds(this.#tally.totals, this.#spooled ?? {})) {
+      void this.#keepRunning(this.#tally.totals);
     }
   }
 
   #keepRunning(totals: Amounts): boolean | Promise<boolean> {
     this.#spooled = totals;
     const kept = { ...this.#kept(totals), running: true };
-    return this.#fallback?.spool.keep(kept, this.#tally.isPledged) ?? false;
+    return this.#fallback?.spool.keep(kept) ?? false;
   }
 
   #kept(amounts: Amounts): KeptBill {
@@ -573,7 +606,7 @@ export class Scope implements Reservation {
       return this.#settleOrResend();
     }
     if (this.unchecked) {
-      this.#keepUnlessSafe(this.#tally.forSpool());
+      this.#keepUnlessSafe(totals);
     } else if (sumOf(beyond(totals, this.#reported)) === 0 || !this.#tally.billsAtOnce()) {
       void this.#reportOrExtend(this.#tally.forReport(), now);
     } else if (!this.delayed) {
@@ -596,7 +629,7 @@ export class Scope implements Reservation {
       return;
     }
     [this.#askedAt, this.#asked] = [now, this.#tally.beginReport()];
-    this.#guard(this.#tally.forSpool());
+    this.#guard(this.#tally.totals);
     const isWanted = () => this.#askedAt === now && !this.#tally.hasEnded;
     const calls = this.#calls(this.#extensionMs, isWanted);
     const ask = () => (hasNews ? this.#report(totals, calls) : this.#extend(calls));
@@ -605,14 +638,38 @@ export class Scope implements Reservation {
       this.#owesExtension = false;
       answer = await ask();
     }
+    const nextKey = wasReleased(answer) && (await recordKey(`${answer.key}`));
     if (this.#askedAt === now) {
       this.#askedAt = undefined;
-      if (!isUndecided(answer)) {
+      if (nextKey && answer.key === this.#log.holdKey && this.#movesTo(nextKey)) {
+        await this.#reportOrExtend(this.#tally.forReport(), now);
+      } else if (!isUndecided(answer) && !this.#tally.hasNoHold) {
         const hasEnded = answer.status === "expired" || answer.status === "conflict";
         this.#reported = totals;
         this.#extendAt = hasEnded ? Number.POSITIVE_INFINITY : now + this.#ttlMs / 3;
       }
     }
+  }
+
+  /** After a release, a hold of nothing under the record key keeps the work safe. */
+  #movesTo(key: string): boolean {
+    if (this.#fallback || !this.#tally.startAnew()) {
+      return false;
+    }
+    this.#log.moveTo(key);
+    this.#standIn = { ...this.#log.details, key, ttlMs: this.#ttlMs, firstSentAt: new Date() };
+    this.#reported = this.#tally.sent;
+    return true;
+  }
+
+  async #openStandIn(options: ReserveOptions, withinMs = GROWTH_MS): Promise<Decision> {
+    const nothing = mapAmounts(this.#log.reserved, () => 0);
+    const first = await this.#calls(withinMs).reserve(this.#log.workspace, nothing, options);
+    const answer = (refusalBehind(first) ?? first) as Decision;
+    if (!isUndecided(answer) && this.#standIn === options) {
+      [this.#standIn, this.#tally.hasNoHold] = [undefined, !answer.allowed];
+    }
+    return answer;
   }
 
   /** It waits for one timeout, and then leaves the bill to the background. */
@@ -625,6 +682,12 @@ export class Scope implements Reservation {
   /** Every call of the scope passes here. None takes longer than `withinMs`. */
   #calls(withinMs?: number, isWanted?: () => boolean): Calls {
     const ask = async (call: Call): Promise<AnyAnswer> => {
+      const standIn =
+        call.op !== "reserve" && call.body?.key === this.#standIn?.key && this.#standIn;
+      const opened = standIn && (await this.#openStandIn(standIn, withinMs));
+      if (opened && isUndecided(opened)) {
+        return opened;
+      }
       const askedAt = Date.now();
       const first = await (withinMs && !isWanted
         ? this.resender.sendWithin(call, withinMs)
@@ -632,6 +695,9 @@ export class Scope implements Reservation {
       // Only the reserve admits work, so an unseen copy of a later call hides nothing.
       const answer =
         call.op === "reserve" && !followingUp.has(this) ? first : (first.cause ?? first);
+      if (call.op !== "record" && call.body?.key !== this.#log.holdKey) {
+        return answer;
+      }
       this.#log.heard(call, answer as Decision);
       this.#tally.heard(answer as Decision, askedAt);
       if (this.#spooled && this.#tally.isSafe(this.#spooled)) {
@@ -645,12 +711,13 @@ export class Scope implements Reservation {
   }
 
   #extend(calls = this.#calls()): Promise<Extension> {
-    return calls.extend(this.#log.workspace, this.key, this.#ttlMs);
+    return calls.extend(this.#log.workspace, this.#log.holdKey, this.#ttlMs);
   }
 
+  /** A stand-in grows with the work, so that usage shows it and nobody spends its room. */
   #report(totals: Amounts, calls: Calls): Promise<Settled> {
-    const options = { ttlMs: this.#ttlMs };
-    return calls.report(this.#log.workspace, this.key, totals, options);
+    const options = { ttlMs: this.#ttlMs, ...(this.#log.holdKey !== this.key && { hold: totals }) };
+    return calls.report(this.#log.workspace, this.#log.holdKey, totals, options);
   }
 
   async #send(
@@ -681,11 +748,15 @@ export class Scope implements Reservation {
   async #makeBill(): Promise<[Amounts, Settled]> {
     const [totals, bill] = this.#tally.beginBill();
     const answer = await this.#send(bill);
-    if (
-      (answer.status === "not_found" || answer.status === "conflict") &&
-      answer.key === this.key
-    ) {
-      const firstKey = await recordKey(this.key);
+    const { holdKey } = this.#log;
+    const isOfHold = answer.key === holdKey;
+    if (answer.status === "not_found" && isOfHold && holdKey !== this.key && !this.delayed) {
+      // A restore that lacks the stand-in may have brought the first hold back, with its reports.
+      this.#log.moveBack();
+      return this.#makeBill();
+    }
+    if ((answer.status === "not_found" || answer.status === "conflict") && isOfHold) {
+      const firstKey = await recordKey(holdKey);
       // A restored cluster may lack the hold. But a try that timed out may be in its backup.
       this.#isGone ||= answer.hold ? wasReleased(answer) : !this.delayed;
       if (this.#isGone && !this.#tally.releases && this.#tally.isDue(totals)) {

@@ -56,11 +56,8 @@ export class Spool {
     resender.listener = (call, answer) => this.denials.heard(call, answer);
   }
 
-  /**
-   * In place of the scope's earlier bill. A folder has it when this returns. False if it failed.
-   * If that bill had estimates, it may be the higher one, so its file waits for no sync.
-   */
-  keep(bill: KeptBill, mayFall: boolean, onceKept?: () => void): boolean | Promise<boolean> {
+  /** In place of the scope's earlier bill. A folder has it when this returns. False if it failed. */
+  keep(bill: KeptBill, onceKept?: () => void): boolean | Promise<boolean> {
     const earlier = this.#newest.get(bill.key);
     const text = JSON.stringify(bill);
     const kept = () => {
@@ -76,9 +73,6 @@ export class Spool {
         this.drop(bill.key);
       } else if (this.#folder) {
         this.#newest.set(bill.key, this.#folder.write(text, earlier));
-        if (mayFall) {
-          this.#folder.deleteNow(earlier);
-        }
       } else {
         const handed = this.#hand?.(text) as PromiseLike<unknown> | undefined;
         if (typeof handed?.then === "function") {
@@ -96,10 +90,10 @@ export class Spool {
     this.#newest.delete(key);
   }
 
-  async takeOver(own: KeptBill, bill: Bill, mayFall: boolean): Promise<void> {
+  async takeOver(own: KeptBill, bill: Bill): Promise<void> {
     const due: Due = { text: JSON.stringify(own), own };
     unstored.set(due, { bill, spool: this });
-    const kept = this.keep(own, mayFall, () => unstored.delete(due));
+    const kept = this.keep(own, () => unstored.delete(due));
     due.file = this.#newest.get(own.key);
     this.#newest.delete(own.key);
     this.#add(due);

@@ -33,7 +33,10 @@ export class Tally {
   totals: Amounts;
   /** Whether the hold must be released first, since its reports are above the bill. */
   takesBack = false;
-  isPledged = false;
+  /** How often estimates have gone into a bill. */
+  adoptions = 0;
+  /** Whether the hold was released, and no other could take its place. */
+  hasNoHold = false;
   /** The totals that have been billed or given up on. None while an open hold needs its bill. */
   covered?: Amounts;
   counts = false;
@@ -54,6 +57,7 @@ export class Tally {
   #leastOfCalls: Amounts = {};
   #adopted?: Amounts;
   #holdHasEnded = false;
+  #hasBegunBill = false;
 
   constructor(
     private readonly log: ScopeLog,
@@ -125,28 +129,30 @@ export class Tally {
   /** For a bill, which nothing can lower. So estimates wait until no usage can come. */
   adopt(estimatesToo: boolean): void {
     this.totals = this.#adopted = estimatesToo ? this.estimated() : this.totals;
+    this.adoptions += Number(estimatesToo);
   }
 
-  /** The process may end, or a usage may come. From now on the open hold gets estimates. */
-  pledge(): boolean {
-    this.isPledged = this.#estimates !== undefined && this.#canTakeBack();
-    return this.isPledged;
+  /** Whether it has estimates, and an open hold on which a usage could replace them. */
+  mayGetUsage(): boolean {
+    return this.#estimates !== undefined && this.#canTakeBack();
+  }
+
+  /** After a release. False unless reported work goes on, which another hold should take. */
+  startAnew(): boolean {
+    if (this.hasEnded || this.#hasBegunBill || sumOf(this.sent) === 0) {
+      return false;
+    }
+    [this.sent, this.#stored, this.#holdHasEnded] = [mapAmounts(this.sent, () => 0), {}, false];
+    return true;
   }
 
   #canTakeBack(): boolean {
     return !this.covered && !this.hasEnded && !this.#holdHasEnded;
   }
 
-  forSpool(): Amounts {
-    return this.isPledged ? this.estimated() : this.totals;
-  }
-
-  /** A running report bills nothing while its hold is open, so it may carry more. */
+  /** An open hold may expire, so it gets no more than any usage will be. */
   forReport(): Amounts {
-    if (!this.#estimates || !this.#canTakeBack()) {
-      return this.totals;
-    }
-    return this.isPledged ? this.estimated() : this.#with(this.exact, this.#leastOfCalls);
+    return this.mayGetUsage() ? this.#with(this.exact, this.#leastOfCalls) : this.totals;
   }
 
   beginReport(): Amounts {
@@ -194,7 +200,7 @@ export class Tally {
 
   /** Whether new work needs a bill, since a running report could not keep it safe. */
   billsAtOnce(): boolean {
-    return Boolean(this.#nextRecordKey || this.#pinned) || this.#keyIsOld();
+    return this.hasNoHold || Boolean(this.#nextRecordKey || this.#pinned) || this.#keyIsOld();
   }
 
   /** Those of the next bill. It leaves an old key, unless a report on that is in doubt. */
@@ -222,6 +228,7 @@ export class Tally {
   }
 
   beginBill(): [Amounts, Bill] {
+    this.#hasBegunBill = true;
     const totals = this.nextTotals();
     if (this.#nextRecordKey) {
       return this.beginRecord(totals, this.#nextRecordKey);
@@ -237,7 +244,7 @@ export class Tally {
   }
 
   bill(totals: Amounts): Bill {
-    const { workspace, key, expiresAt, details } = this.log;
+    const { workspace, holdKey: key, expiresAt, details } = this.log;
     // After a long suspension, the key may have been billed at its expiry and forgotten.
     const isStale = this.counts && !this.#nextRecordKey && Date.now() - +expiresAt > 3_600_000;
     this.#firstSentAt ??= new Date(isStale ? expiresAt : Date.now()).toISOString();
@@ -264,7 +271,7 @@ export class Tally {
   conclude(totals: Amounts, answer: Settled): Bill | undefined {
     let bill = this.bill(totals);
     const rest = beyond(bill.amounts, billedBy(answer));
-    if (isBilled(answer) && answer.key !== this.log.key) {
+    if (isBilled(answer) && answer.key !== this.log.holdKey) {
       const amounts = Object.fromEntries(Object.entries(rest).filter(([, n]) => n > 0));
       bill = { ...bill, call: "record", key: crypto.randomUUID(), amounts };
     }

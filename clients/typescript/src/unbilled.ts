@@ -1,5 +1,6 @@
 /** Tells of work that could not be billed. */
 import type { Amounts } from "./answers.js";
+import { sendBlocking } from "./blocking-batch.js";
 import type { Scope } from "./scope.js";
 import type { Details } from "./scope-log.js";
 
@@ -73,6 +74,20 @@ function writeQueuedLines(): void {
   }
 }
 
+/** A close has left them to the exit, since a usage might have replaced them. */
+function billEstimates(): void {
+  const left = [...unsettled].filter((scope) => scope.leavesEstimates);
+  for (const resender of new Set(left.map((scope) => scope.resender))) {
+    const own = left.filter((scope) => scope.resender === resender);
+    const reports = own.map((scope) => scope.reportAtExit());
+    const answers = sendBlocking(resender.destinations, reports);
+    const byKey = new Map(answers.map((it) => [JSON.stringify([it.workspace, it.key]), it]));
+    for (const [i, { workspace, key }] of reports.entries()) {
+      own[i]?.heardAtExit(byKey.get(JSON.stringify([workspace, key])));
+    }
+  }
+}
+
 /** Abandoned work that has been billed is not here. */
 export const unsettled = new Set<Scope>();
 
@@ -87,6 +102,7 @@ if (node?.versions?.node) {
     }
   });
   node.once("exit", () => {
+    billEstimates();
     for (const scope of unsettled) {
       scope.giveUp("the process exited before this work was billed");
     }

@@ -56,6 +56,20 @@ test("a whole reply is billed its usage, and the next step waits for room", asyn
   assert.deepEqual(await billOf(work, { growBy: { output_tokens: 9 } }, neverGrows), [50, 70]);
 });
 
+test("a usage after the estimates were billed bills no token twice", async () => {
+  const { client, sent } = scripted(60_000, ALLOWED, agree);
+  await client.withStreamReservation("w", { ...TOKENS, cached_tokens: 0 }, {}, async (hold) => {
+    const call = new ModelCall(hold, "word".repeat(10));
+    await hold.settleAtExit();
+    call.used(12, 8, 5);
+  });
+  assert.deepEqual(sent.at(-1).body.amounts, {
+    input_tokens: 10,
+    cached_tokens: 2,
+    output_tokens: 5,
+  });
+});
+
 test("an async `each` is awaited", async () => {
   const each = () => Promise.reject(new RangeError("stop"));
   const read = (hold) =>

@@ -1,7 +1,5 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { ALLOWED, agree, BUSY, LOST, REPORTED, refusal, scriptedWith } from "./script.js";
 
@@ -29,22 +27,19 @@ test("growth outlasts the wait if the cap has no room", async () => {
   assert.deepEqual(reports(true), [20]);
 });
 
-test("a file with estimates waits for no sync", async (t) => {
-  const spool = mkdtempSync(`${tmpdir()}/spool-`);
-  t.after(() => rmSync(spool, { recursive: true }));
-  const kept = () => readdirSync(spool).map((it) => JSON.parse(readFileSync(`${spool}/${it}`)));
+test("a close hands no estimate to the spool", async () => {
+  const kept = new Set();
+  const spool = (bill) => kept.add(JSON.parse(bill).amounts.tokens);
   const away = { ...BUSY, retry_after_ms: 1e7 };
   const { client } = scriptedWith({ unchecked: { atMost: NINE, spool } }, 60_000, away);
   await client.withStreamReservation("w", NINE, { uncheckedAfterMs: 8_000 }, async (hold) => {
+    hold.use("tokens", 2);
     hold.estimate({ tokens: 7 });
     await client.close();
-    assert.deepEqual(kept()[0].amounts, { tokens: 7 });
+    assert.deepEqual([...kept], [2]);
     hold.set({ tokens: 4 });
   });
-  assert.deepEqual(
-    kept().map((it) => it.amounts),
-    [{ tokens: 4 }],
-  );
+  assert.deepEqual([...kept], [2, 4]);
 });
 
 test("an exit logs a bill that an async spool has not taken", () => {

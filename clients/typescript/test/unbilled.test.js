@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
+import { createServer } from "node:http";
 import { text } from "node:stream/consumers";
 import { afterEach, test } from "node:test";
 import { Client, recordKey } from "tallyhall";
@@ -102,6 +103,32 @@ test("an exit names the work that was counted after closing", async () => {
   const { stderr } = spawnSync(process.execPath, ["--input-type=module", "-e", program]);
   const bill = { call: "report", workspace: "w", key: "k", amounts: { tokens: 2 } };
   assert.ok(String(stderr).includes(startOfLogged(bill)), String(stderr));
+});
+
+test("a close leaves estimates to the exit, which bills them", async (t) => {
+  const reports = [];
+  const node = createServer(async (request, response) => {
+    const body = JSON.parse(await text(request));
+    const answers = (body.requests ?? [body]).map(({ workspace, key, ...call }) => {
+      reports.push(...(call.owner ? [] : [[call.amounts.tokens, call.final === true]]));
+      return { workspace, key, ...(call.owner ? ALLOWED : agree(call)) };
+    });
+    response.end(JSON.stringify(body.requests ? { answers } : answers[0]));
+  });
+  await once(node.listen(0, "127.0.0.1"), "listening");
+  t.after(() => node.close());
+  const program = `
+    import { Client } from "${new URL("../dist/index.js", import.meta.url)}";
+    const client = new Client("http://127.0.0.1:${node.address().port}", { timeoutMs: 60_000 });
+    await client.withStreamReservation("w", { tokens: 9 }, {}, async (hold) => {
+      hold.estimate({ tokens: 7 });
+      await client.close();
+      process.exit();
+    });`;
+  const child = spawn(process.execPath, ["--input-type=module", "-e", program]);
+  assert.equal(await text(child.stderr), "");
+  assert.deepEqual(reports.at(-1), [7, true]);
+  assert.ok(reports.slice(0, -1).every(([tokens]) => tokens === 0));
 });
 
 test("the work of a worker thread is reported before the thread is ended", () => {

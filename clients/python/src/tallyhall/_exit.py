@@ -67,6 +67,12 @@ def hand_over(scope: Scope) -> None:
         _watch_abrupt_exit()
 
 
+def watch_estimates(scopes: list[Scope]) -> None:
+    """After a close, which leaves them to the exit."""
+    if any(scope.tally.estimated() != scope.tally.totals for scope in scopes):
+        _watch_abrupt_exit()
+
+
 @functools.cache
 def _watch_abrupt_exit() -> None:
     """A forked worker ends with `os._exit`, which runs no hook, so this wraps it.
@@ -78,7 +84,7 @@ def _watch_abrupt_exit() -> None:
     @functools.wraps(exit_now)
     def settle_and_exit(status: int) -> NoReturn:
         try:
-            make_last_bills([scope for scope in own_scopes() if scope.tally.has_ended])
+            _bill_for_good([it for it in own_scopes() if it.tally.has_ended or it.outlasts_client])
         finally:
             exit_now(status)
 
@@ -92,9 +98,13 @@ def _settle_at_exit(**_: object) -> None:
             time.sleep(seconds)  # type: ignore[arg-type]
     finally:
         _sealed.add(os.getpid())
-        for scope in own_scopes():
-            scope.expect_no_usage()
-        make_last_bills(own_scopes())
+        _bill_for_good(own_scopes())
+
+
+def _bill_for_good(scopes: list[Scope]) -> None:
+    for scope in scopes:
+        scope.expect_no_usage()
+    make_last_bills(scopes)
 
 
 @functools.cache

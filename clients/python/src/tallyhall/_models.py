@@ -30,6 +30,8 @@ class ModelCall:
         # The text that no usage has counted yet.
         self._bytes = 0
         self._chunks = self._gaps = 0
+        # The estimate of the prompt that an exit has billed already, as not cached.
+        self._billed_input = self._adoptions = 0
         self._has_input = self._input_is_final = self._output_is_current = False
         self._has_text_since_usage = self._knows_shape = False
         self._count(makes_room=True)
@@ -104,7 +106,10 @@ class ModelCall:
 
     def _count(self, *, makes_room: bool) -> None:
         is_apart = self._has_input and _CACHED in self._hold._scope.log.reserved
-        cached = min(self._cached, self._input) if is_apart else 0
+        if self._adoptions != (adoptions := self._hold._scope.tally.adoptions):
+            self._billed_input = max(self._billed_input, self._share.estimated.get(_INPUT, 0))
+            self._adoptions = adoptions
+        cached = min(self._cached, max(0, self._input - self._billed_input)) if is_apart else 0
         counted: Amounts = {_OUTPUT: self._output} | ({_CACHED: cached} if cached else {})
         estimated = {_OUTPUT: 0 if self._output_is_current else _tokens_in(self._bytes)}
         is_final = cached or (self._input_is_final and not self._has_text_since_usage)

@@ -55,19 +55,14 @@ class Spool:
     def start(self) -> None:
         self._runner.start(self._watch(), self._send)
 
-    def keep(self, bill: KeptBill, *, may_fall: bool) -> bool:
-        """In place of the scope's earlier bill. False if the spool did not take it.
-
-        If that had estimates, it may be the higher one, so its file waits for no sync.
-        """
+    def keep(self, bill: KeptBill) -> bool:
+        """In place of the scope's earlier bill. False if the spool did not take it."""
         earlier = self._newest.get(bill.key)
         try:
             if not any(bill.amounts.values()):
                 self.drop(bill.key)
             elif self._folder:
                 self._newest[bill.key] = self._folder.write(bill.text(), earlier)
-                if may_fall:
-                    self._folder.delete(earlier)
             elif self._hand:
                 self._hand(bill.text())
         except Exception as error:
@@ -78,8 +73,8 @@ class Spool:
     def drop(self, key: str) -> None:
         self._delete(self._newest.pop(key, None))
 
-    def take_over(self, kept: KeptBill, bill: Bill, *, may_fall: bool) -> None:
-        is_stored = self.keep(kept, may_fall=may_fall)
+    def take_over(self, kept: KeptBill, bill: Bill) -> None:
+        is_stored = self.keep(kept)
         due = _Due(kept.text(), self._newest.pop(kept.key, None), kept)
         if not is_stored:
             self._unstored[due] = bill

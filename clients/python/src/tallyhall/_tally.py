@@ -47,7 +47,11 @@ class Tally:
         # What a bill carries: the exact totals, and no less than an earlier bill did.
         self.totals: Amounts = self.exact
         self._adopted: Amounts = self.exact
-        self._has_estimated = self.is_pledged = self._hold_has_ended = False
+        self._has_estimated = self._hold_has_ended = self._has_begun_bill = False
+        # How often estimates have gone into a bill.
+        self.adoptions = 0
+        # Whether the hold was released, and no other could take its place.
+        self.has_no_hold = False
         # Whether the hold must be released first, since its reports are above the bill.
         self.takes_back = False
         self.counts = self.has_ended = self.releases = False
@@ -110,23 +114,26 @@ class Tally:
     def adopt(self, *, estimates: bool) -> None:
         """For a bill, which nothing can lower. So estimates wait until no usage can come."""
         self.totals = self._adopted = self.estimated() if estimates else self.totals
+        self.adoptions += estimates
 
-    def pledge(self) -> bool:
-        """The process may end, or a usage may come. From now on the open hold gets estimates."""
-        self.is_pledged = self._has_estimated and self._can_take_back()
-        return self.is_pledged
+    def may_get_usage(self) -> bool:
+        """Whether it has estimates, and an open hold on which a usage could replace them."""
+        return self._has_estimated and self._can_take_back()
+
+    def start_anew(self) -> bool:
+        """After a release. False unless reported work goes on, which another hold should take."""
+        if self.has_ended or self._has_begun_bill or not any(self.sent.values()):
+            return False
+        self.sent = self._stored = dict.fromkeys(self.totals, 0)
+        self._hold_has_ended = False
+        return True
 
     def _can_take_back(self) -> bool:
         return self.covered is None and not (self.has_ended or self._hold_has_ended)
 
-    def for_spool(self) -> Amounts:
-        return self.estimated() if self.is_pledged else self.totals
-
     def for_report(self) -> Amounts:
-        """A running report bills nothing while its hold is open, so it may carry more."""
-        if not (self._has_estimated and self._can_take_back()):
-            return self.totals
-        return self.estimated() if self.is_pledged else self._with(self.exact, self._least_of_calls)
+        """An open hold may expire, so it gets no more than any usage will be."""
+        return self._with(self.exact, self._least_of_calls) if self.may_get_usage() else self.totals
 
     def begin_report(self) -> Amounts:
         totals = self.for_report()
@@ -163,7 +170,7 @@ class Tally:
 
     def bills_at_once(self) -> bool:
         """Whether new work needs a bill, since a running report could not keep it safe."""
-        return bool(self._next_record_key or self._pinned) or self._key_is_old()
+        return self.has_no_hold or bool(self._next_record_key or self._pinned) or self._key_is_old()
 
     def next_totals(self) -> Amounts:
         """Those of the next bill. It leaves an old key, unless a report on that is in doubt."""
@@ -183,6 +190,7 @@ class Tally:
         return [bill, replace(bill, call="record", key=self._key_after_pinned, amounts=rest)]
 
     def begin_bill(self) -> tuple[Amounts, Bill | None]:
+        self._has_begun_bill = True
         if not self.is_due(totals := self.next_totals()):
             return totals, None
         if self._next_record_key:
@@ -193,7 +201,7 @@ class Tally:
     def begin_record(self, totals: Amounts) -> tuple[Amounts, Bill]:
         if not self._pinned:
             self._pinned, self._key_after_pinned = totals, _new_key()
-        key = self._next_record_key or record_key(self._log.key)
+        key = self._next_record_key or record_key(self._log.hold_key)
         return self._pinned, replace(self.bill(self._pinned), call="record", key=key)
 
     def bill(self, totals: Amounts) -> Bill:
@@ -205,7 +213,9 @@ class Tally:
             if may_be_billed and log.expires_at and at - log.expires_at > timedelta(hours=1):
                 at = log.expires_at
             self._first_sent_at = at.isoformat()
-        report = Bill("report", log.workspace, log.key, totals, self._first_sent_at, **log.details)
+        report = Bill(
+            "report", log.workspace, log.hold_key, totals, self._first_sent_at, **log.details
+        )
         if self._next_record_key and self.covered:
             rest = beyond(totals, self.covered)
             return replace(report, call="record", key=self._next_record_key, amounts=rest)
@@ -215,7 +225,7 @@ class Tally:
         """Gives the bill for whatever was not billed."""
         bill, self.covered = self.bill(totals), totals
         rest = {m: n for m, n in beyond(bill.amounts, billed_by(answer)).items() if n}
-        if answer and answer.key != self._log.key:
+        if answer and answer.key != self._log.hold_key:
             bill = replace(bill, call="record", key=_new_key(), amounts=rest)
         if self._pinned or self._next_record_key:
             self._next_record_key = self._key_after_pinned if self._pinned else _new_key()

@@ -1,5 +1,7 @@
 package io.tallyhall.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request.Decide;
@@ -18,7 +20,7 @@ final class Fallback {
   volatile boolean unchecked;
   volatile boolean hasTakenOver;
   volatile boolean wasRefusedInDoubt;
-  volatile boolean keepsEstimates;
+  private volatile boolean keepsEstimates;
   private final Spool spool;
   private final Decide reserve;
   private Amounts safe = Amounts.NONE;
@@ -42,8 +44,25 @@ final class Fallback {
     spool.allowance.raiseTo(reserve.key(), work);
   }
 
+  /** For the JVM's exit. */
+  void takeEstimates() {
+    keepsEstimates = spool.isFolder();
+  }
+
+  Amounts totalsOf(WorkTally tally) {
+    return tally.forSpool(keepsEstimates);
+  }
+
+  /**
+   * A file with estimates must fall with them before the JVM can halt, and stay too young for
+   * another process to settle.
+   */
+  synchronized CompletableFuture<?> renewEstimates(WorkTally tally) {
+    return keepsEstimates && !spooled.isEmpty() ? keep(totalsOf(tally)) : completedFuture(null);
+  }
+
   Future<?> guard(ClientThread thread, WorkTally tally, Amounts sent) {
-    return thread.after(GUARD_MS, () -> keepUnlessSafe(sent, tally.forSpool()));
+    return thread.after(GUARD_MS, () -> keepUnlessSafe(sent, totalsOf(tally)));
   }
 
   synchronized void keepUnlessSafe(Amounts sent, Amounts totals) {

@@ -9,6 +9,7 @@ import io.tallyhall.api.Status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +31,12 @@ final class HoldKeeper {
   final WorkTally tally;
   final ScopeLog log;
   final WorkBiller biller;
+  final @Nullable Fallback fallback;
   final CompletableFuture<Decision> reserved = new CompletableFuture<>();
   final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final HoldCalls calls;
   private final TallyhallClient client;
   private final HoldOpener opener;
-  private final @Nullable Fallback fallback;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
 
   /** One at a time. The caller never sees these futures, and so cannot cancel them. */
@@ -64,8 +65,8 @@ final class HoldKeeper {
     calls = new HoldCalls(client, client.tracer == null ? null : client.tracer.here());
     this.reserve = reserve;
     tally = new WorkTally(reserve.amounts(), terms);
-    opener = new HoldOpener(calls, reserve);
     log = new ScopeLog(reserve);
+    opener = new HoldOpener(calls, reserve, log);
     biller = new WorkBiller(calls, reserve, tally, log, terms.withUsage, fallback);
     reported = tally.totals();
   }
@@ -115,7 +116,7 @@ final class HoldKeeper {
   }
 
   void set(Amounts totals) {
-    count(() -> tally.set(totals), !totals.isZero(), false);
+    count(() -> tally.set(totals), !totals.isZero() || tally.awaitsUsage(), false);
   }
 
   void revise(CallShare old, CallShare next, boolean makesRoom) {
@@ -205,11 +206,12 @@ final class HoldKeeper {
   private CompletableFuture<Decision> askForRoom(Amounts wanted, long withinMs) {
     Amounts totals = tally.reporting(tally.forReport());
     biller.key.sent(totals);
-    return calls
-        .decideWithin(opener.keepOpen(totals).growingTo(wanted), withinMs)
+    return biller
+        .standIn
+        .before(opener.keepOpen(totals).growingTo(wanted), it -> calls.decideWithin(it, withinMs))
         .thenCompose(
             it -> {
-              tally.heard(it);
+              noteState(it);
               if (it.status() != Status.REPORTED || it.holdIsOpen() || tally.ended.isDone()) {
                 return completedFuture(it);
               }
@@ -281,33 +283,41 @@ final class HoldKeeper {
     stillWorking(0);
   }
 
-  /** For a close or an exit. Estimates stay on the open hold, which bills them if it expires. */
+  /**
+   * For a close or an exit. A usage may yet come, so the hold stays open. Only the exit gives it
+   * estimates, which it bills if it expires.
+   */
   synchronized CompletableFuture<Void> makeLastBill() {
-    if (!tally.pledge()) {
+    if (!tally.mayGetUsage()) {
       return billNow();
-    } else if (fallback != null) {
-      fallback.keepsEstimates = true;
+    } else if (client.scopes.billsEachUse) {
+      tally.pledge();
+      if (fallback != null) {
+        fallback.takeEstimates();
+      }
     }
-    Amounts totals = tally.reporting(tally.forReport());
     if (isUnchecked() || pledgeHadNoAnswer) {
-      return keepOrLog(totals, "the cluster is away");
+      return keepOrLog("the cluster is away");
     }
+    var renewed = fallback == null ? completedFuture(null) : fallback.renewEstimates(tally);
+    Amounts totals = tally.reporting(tally.forReport());
     biller.key.sent(totals);
     long withinMs = fallback == null ? Long.MAX_VALUE : Fallback.BILL_MS;
-    return WorkBiller.onCappedMeters(
-            opener.keepOpen(totals), it -> calls.decideWithin(it, withinMs))
+    return send(opener.keepOpen(totals), it -> calls.decideWithin(it, withinMs))
         .thenCompose(
             it -> {
-              tally.heard(it);
+              noteState(it);
               pledgeHadNoAnswer = it.isUndecided() && client.scopes.billsEachUse;
               if (tally.ended.isDone() || !(it.isUndecided() || it.status() == Status.REPORTED)) {
                 return billNow();
               }
-              return it.isUndecided() ? keepOrLog(totals, it.answer()) : completedFuture(null);
-            });
+              return it.isUndecided() ? keepOrLog(it.answer()) : completedFuture(null);
+            })
+        .thenCompose(done -> renewed.thenRun(() -> {}));
   }
 
-  private CompletableFuture<Void> keepOrLog(Amounts totals, Object cause) {
+  private CompletableFuture<Void> keepOrLog(Object cause) {
+    Amounts totals = fallback == null ? tally.forSpool(true) : fallback.totalsOf(tally);
     return (fallback == null ? completedFuture(false) : fallback.keep(totals))
         .thenAccept(
             isKept -> {
@@ -317,12 +327,14 @@ final class HoldKeeper {
             });
   }
 
-  /** The hold has ended, so they could not be taken back if the usage came after all. */
+  /** Those that nothing holds, since they could not be taken back if the usage came after all. */
   synchronized void logUnsafeEstimates() {
-    if (tally.awaitsUsage() && tally.forReport().equals(tally.totals()) && !isUnchecked()) {
+    boolean isLeftToSpool = isUnchecked() || pledgeHadNoAnswer;
+    Amounts kept = fallback != null && isLeftToSpool ? fallback.totalsOf(tally) : tally.forReport();
+    if (tally.awaitsUsage() && kept.equals(tally.totals())) {
       Bill bill = biller.billFor(tally.estimated());
       client.scopes.log(
-          System.Logger.Level.WARNING, "the exit may cut off ", bill, "its hold ended");
+          System.Logger.Level.WARNING, "the exit may cut off ", bill, "no usage had come");
     }
   }
 
@@ -369,8 +381,11 @@ final class HoldKeeper {
           new Answer.Closed(Status.EXPIRED, false));
       billNow();
       return;
-    } else if (fallback != null && fallback.unchecked) {
-      fallback.keepUnlessSafe(tally.forSpool(), tally.forSpool());
+    } else if (fallback != null) {
+      fallback.renewEstimates(tally);
+    }
+    if (fallback != null && fallback.unchecked) {
+      fallback.keepUnlessSafe(fallback.totalsOf(tally), fallback.totalsOf(tally));
       lookAt(nowMs + LOOK_MS);
       return;
     } else if (changed && biller.billsAtOnce()) {
@@ -393,10 +408,21 @@ final class HoldKeeper {
     awaited = asked;
     biller.key.sent(tally.reporting(asked.totals));
     if (fallback != null) {
-      fallback.guard(client.thread, tally, tally.forSpool());
+      fallback.guard(client.thread, tally, fallback.totalsOf(tally));
     }
-    WorkBiller.onCappedMeters(call, each -> calls.decideWhile(each, () -> awaits(asked)))
+    send(call, each -> calls.decideWhile(each, () -> awaits(asked)))
         .thenAccept(decision -> heard(call, asked, decision));
+  }
+
+  private CompletableFuture<Decision> send(
+      Decide call, Function<Decide, CompletableFuture<Decision>> way) {
+    return biller.standIn.before(call, it -> WorkBiller.onCappedMeters(it, way));
+  }
+
+  private synchronized void noteState(Decision decision) {
+    if (decision.key().equals(log.holdKey)) {
+      tally.heard(decision);
+    }
   }
 
   private synchronized boolean awaits(Asked asked) {
@@ -405,11 +431,22 @@ final class HoldKeeper {
 
   private synchronized void heard(Decide call, Asked asked, Decision decision) {
     awaited = awaits(asked) ? null : awaited;
+    if (!call.key().equals(log.holdKey)) {
+      return;
+    }
     tally.heard(decision);
     if (fallback != null) {
       fallback.heard(decision);
+    } else if (decision.holdWasReleased() && nextLook != null && tally.startAnew()) {
+      biller.key.heard(decision, asked.atWallMs);
+      biller.standIn.begin();
+      awaited = null;
+      reported = Amounts.NONE;
+      look();
+      return;
     }
-    if (nextLook != null && !decision.isUndecided() && asked.atMs >= heardAtMs) {
+    boolean isNewest = asked.atMs >= heardAtMs && !biller.standIn.isRefused;
+    if (nextLook != null && !decision.isUndecided() && isNewest) {
       heardAtMs = asked.atMs;
       reported = asked.totals;
       extendAtMs = decision.holdIsOpen() ? asked.atMs + reserve.ttlMs() / 3 : Long.MAX_VALUE;

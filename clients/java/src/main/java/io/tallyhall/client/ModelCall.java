@@ -29,6 +29,10 @@ public final class ModelCall {
   /** The text that no usage has counted yet. */
   private long bytes;
 
+  /** The estimate of the prompt that was billed, as not cached, when the work was abandoned. */
+  private long billedInput;
+
+  private int adoptions;
   private long gaps;
   private long chunks;
   private boolean hasInput;
@@ -88,7 +92,13 @@ public final class ModelCall {
   }
 
   private void count(boolean makesRoom) {
-    long apart = hasInput && keeper.reserve.amounts().has(CACHED) ? Math.min(cached, input) : 0;
+    int adoptionsBefore = adoptions;
+    adoptions = keeper.tally.adoptions();
+    if (adoptions != adoptionsBefore) {
+      billedInput = Math.max(billedInput, share.estimated().get(INPUT));
+    }
+    long unbilled = Math.max(0, input - billedInput);
+    long apart = hasInput && keeper.reserve.amounts().has(CACHED) ? Math.min(cached, unbilled) : 0;
     long unsure = outputIsCurrent ? 0 : tokensIn(bytes);
     boolean isFinal = apart > 0 || (inputIsFinal && !hasTextSinceUsage);
     Amounts prompt = Amounts.of(INPUT, input - apart);

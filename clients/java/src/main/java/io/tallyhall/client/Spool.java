@@ -69,6 +69,10 @@ final class Spool {
     thread = newThread();
   }
 
+  boolean isFolder() {
+    return folder != null;
+  }
+
   void start() {
     thread.execute(this::watch);
   }

@@ -12,6 +12,9 @@ final class WorkTally {
   /** Whether the hold must be released first, since its reports are above the bill. */
   volatile boolean takesBack;
 
+  /** How often estimates have gone into a bill. */
+  private int adoptions;
+
   private final Amounts reserved;
   private final ScopeTerms terms;
   private Amounts exact;
@@ -88,22 +91,42 @@ final class WorkTally {
   /** For a bill, which nothing can lower. So estimates wait until no usage can come. */
   synchronized Amounts adopt(boolean estimatesToo) {
     adopted = estimatesToo ? estimated() : totals();
+    adoptions += estimatesToo ? 1 : 0;
     return adopted;
   }
 
-  /** The process may end, or a usage may come. From now on the open hold gets estimates. */
-  synchronized boolean pledge() {
-    isPledged = hasEstimated && canTakeBack();
-    return isPledged;
+  synchronized int adoptions() {
+    return adoptions;
   }
 
-  synchronized Amounts forSpool() {
-    return isPledged ? estimated() : totals();
+  /** Whether it has estimates, and an open hold on which a usage could replace them. */
+  synchronized boolean mayGetUsage() {
+    return hasEstimated && canTakeBack();
+  }
+
+  /** The JVM may halt unannounced, or a usage may come. From now on the hold gets estimates. */
+  synchronized void pledge() {
+    isPledged = mayGetUsage();
+  }
+
+  /** After a release. False unless reported work goes on, which another hold should take. */
+  synchronized boolean startAnew() {
+    if (!adopted.isEmpty() || sent.isZero()) {
+      return false;
+    }
+    sent = Amounts.NONE;
+    holdHasEnded = false;
+    return true;
+  }
+
+  /** A function's bills can never be taken back, so only a folder gets estimates. */
+  synchronized Amounts forSpool(boolean takesEstimates) {
+    return isPledged && takesEstimates ? estimated() : totals();
   }
 
   /** A running report bills nothing while its hold is open, so it may carry more. */
   synchronized Amounts forReport() {
-    if (!hasEstimated || !canTakeBack()) {
+    if (!mayGetUsage()) {
       return totals();
     }
     return isPledged ? estimated() : with(exact, leastOfCalls);

@@ -6,25 +6,32 @@ import static io.tallyhall.client.ScriptedHolds.bills;
 import static io.tallyhall.client.ScriptedHolds.op;
 import static io.tallyhall.client.ScriptedHolds.tokens;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.LogManager;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unchecked work and spools, in what real nodes cannot be made to do on demand. */
 class SpoolTest {
@@ -106,12 +113,93 @@ class SpoolTest {
           TERMS,
           hold -> {
             hold.estimate(tokens(7));
+            client.scopes.billsEachUse = true;
             for (int i = 0; i < 20; i++) {
               hold.keeper.makeLastBill().join();
               assertThat(folder.toFile().list()).hasSize(1);
             }
             return null;
           });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFunctionGetsNoEstimateWhileAUsageMayCome(boolean exits) throws IOException {
+    var kept = new CopyOnWriteArrayList<String>();
+    Unchecked queue = Unchecked.handedTo(kept::add, tokens(9));
+    try (var node = new ScriptedNode(r -> AWAY);
+        var client = new TallyhallClient(node.settings().withUnchecked(queue))) {
+      client.withStreamReservation(
+          TERMS,
+          hold -> {
+            hold.estimate(tokens(7));
+            client.scopes.billsEachUse = exits;
+            hold.keeper.makeLastBill().join();
+            hold.set(tokens(4));
+            return null;
+          });
+    }
+    assertThat(kept).isNotEmpty().allMatch(bill -> bill.contains("\"tokens\":4"));
+  }
+
+  @Test
+  void aCloseReportsNoEstimate() throws IOException {
+    try (var node = new ScriptedNode(ScriptedHolds::agree);
+        var client = new TallyhallClient(node.settings())) {
+      client.withStreamReservation(
+          ScopeTerms.of("w", tokens(9)),
+          hold -> {
+            hold.estimate(tokens(7));
+            hold.keeper.makeLastBill().join();
+            hold.set(tokens(4));
+            return null;
+          });
+      assertThat(node.received).noneMatch(it -> ((Decide) it).amounts().equals(tokens(7)));
+    }
+  }
+
+  @Test
+  void atAnExitAUsageLowersTheFileBeforeTheJvmCanHalt(@TempDir Path folder) throws IOException {
+    try (var node = new ScriptedNode(ScriptedHolds::agree);
+        var client =
+            new TallyhallClient(
+                node.settings().withUnchecked(Unchecked.keptIn(folder, tokens(9))))) {
+      client.withStreamReservation(
+          TERMS,
+          hold -> {
+            client.scopes.billsEachUse = true;
+            hold.estimate(tokens(7));
+            // As the guard does if a report is slow.
+            requireNonNull(hold.keeper.fallback).keep(tokens(7)).join();
+            hold.set(tokens(4));
+            try (var files = Files.list(folder)) {
+              assertThat(files.filter(it -> it.toString().endsWith(".json")))
+                  .map(it -> textOrNothing(it))
+                  .noneMatch(text -> text.contains("\"tokens\":7"));
+            }
+            return null;
+          });
+    }
+  }
+
+  @Test
+  void aUsageAfterTheEstimatesWereBilledBillsNoTokenTwice() throws IOException {
+    Amounts kinds =
+        Amounts.of(Map.of("input_tokens", 9L, "cached_tokens", 0L, "output_tokens", 9L));
+    try (var node = new ScriptedNode(ScriptedHolds::agree);
+        var client = new TallyhallClient(node.settings())) {
+      client.withStreamReservation(
+          ScopeTerms.of("w", kinds),
+          hold -> {
+            var call = new ModelCall(hold, "word".repeat(10));
+            // As when the work is abandoned.
+            hold.keeper.tally.adopt(true);
+            call.used(12, 8, 5);
+            return null;
+          });
+      assertThat(bills(node).get(0).amounts().toMap())
+          .isEqualTo(Map.of("input_tokens", 10L, "cached_tokens", 2L, "output_tokens", 5L));
     }
   }
 
@@ -124,6 +212,14 @@ class SpoolTest {
             .start();
     assertThat(new String(app.getInputStream().readAllBytes(), UTF_8))
         .containsPattern("did not take a bill.*\"tokens\":7");
+  }
+
+  private static String textOrNothing(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException replacedMeanwhile) {
+      return "";
+    }
   }
 
   private static TallyhallClient withCap(ScriptedNode node, long cap) {
@@ -146,7 +242,7 @@ class SpoolTest {
           .withStreamReservation(
               TERMS,
               hold -> {
-                hold.estimate(tokens(7));
+                hold.use("tokens", 7);
                 System.exit(0);
                 return null;
               });

@@ -1,7 +1,7 @@
 """A model's call is billed its usage, and no more.
 
-In an outage, a client whose spool is a function is closed under an unchecked stream. It hands over
-its estimate of 1,000 input tokens. The usage then says 800, and all bills are settled.
+In an outage, a client whose spool is a function is closed under an unchecked stream, which has
+an estimate of 1,000 input tokens. The usage then says 800, and all bills are settled.
 CONTROL=1: the client is not closed.
 """
 

@@ -1,6 +1,6 @@
 """A model's call is billed its usage, and no more.
 
-The client is closed under a stream, which reports its estimate of 1,000 input tokens. The node is then
+The client is closed under a stream with an estimate of 1,000 input tokens. The node is then
 paused for longer than the hold lasts, and the usage says 800. CONTROL=1: the node is not paused.
 """
 
