@@ -10,4 +10,7 @@
 
 **Cost.** An outage can end with a `low_balance` for each of up to 40 periods, and a receiver that tops up for each would pay as often. It would also have got them all if it had been down itself. A split workspace's counter takes a few more bytes for such work.
 
-**Tests.** Two cases of `AlertsFromStateTest`. The reference of `AlertsAgainstReferenceTest` now demands every period's alert.
+**What stays.** An idle period can be low only if the limit's size is under `alert_below`. It is still not told if a waiting change applies before the period is watched, or if a wallet with rollover or ended credit passes over it. That was 3 of 1,200 random histories.
+Judging such a period by its size alone sent false alerts beside rollover, which is worse. Carrying the old amount past a waiting change still missed the change's own period, and was dropped.
+
+**Tests.** Two cases of `AlertsFromStateTest`. The reference of `AlertsAgainstReferenceTest` now demands every period's alert, and two of its stories are expected to fail.

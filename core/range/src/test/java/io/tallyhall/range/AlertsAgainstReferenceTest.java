@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random histories raise the alerts that the reference says, each under an id of its own. The
@@ -92,12 +93,36 @@ class AlertsAgainstReferenceTest {
         change to plan [users 2400/1h each at 30 at 80]; replace users 1100/1h each soft
         charge k6 400 by ann; replace users 400/1h each at 30 at 80
         change to plan [users 1200/1h each soft]
+        """,
+        """
+        change to plan [tokens 900/1h]; SPLIT; charge k3 800; put tokens 200/1h below 400
+        wait until 04:10, DOWN
         """
       })
   void aStoryThatOnceDifferedAgrees(String story) {
     for (Per level : List.of(Per.SUBJECT, Per.MEMBER)) {
       assertThat(differences(Stories.read(story), level, 1)).isEmpty();
     }
+  }
+
+  @Test
+  @ExpectedToFail("the change applies before those periods are watched")
+  void idlePeriodsBeforeAWaitingChangeTellTheirLowBalance() {
+    aStoryThatOnceDifferedAgrees(
+        """
+        change to plan [users 2090/1h each]; change to plan [tokens 340/1h] from 05:50
+        put tokens 160/1h below 200; wait until 06:30, DOWN
+        """);
+  }
+
+  @Test
+  @ExpectedToFail("a wallet passes over idle periods that change nothing in it")
+  void idlePeriodsAfterTheEndOfCreditTellTheirLowBalance() {
+    aStoryThatOnceDifferedAgrees(
+        """
+        change to plan [tokens 0/2h]; grant g1 360 on tokens expires 00:50
+        change to plan [tokens 40/2h below 50]; wait until 04:00, HOME_AWAY
+        """);
   }
 
   @Test

@@ -62,7 +62,9 @@ public final class WatchChain {
     }
   }
 
-  /** No look met that period while it ran, unless a wallet's step did. */
+  /**
+   * No look met that period while it ran. Beside credit, only its wallet's step knows the balance.
+   */
   private static AlertWatch withItsBalance(Account home, Limit limit, AlertWatch missed) {
     Allotment pool = home.peek(missed.budget());
     long below = limit.spec().extras().lowBalance();
@@ -70,7 +72,8 @@ public final class WatchChain {
     if (size == 0
         || size >= below
         || !limit.wasLiveIn(pool.period())
-        || home.wallets().openFor(limit) != null
+        || limit.spec().extras().rollover() > 0
+        || home.wallets().haveCredit(limit.name())
         || home.changeDueAtMs() <= pool.period().startMs()) {
       return missed;
     }
