@@ -72,6 +72,8 @@ The argument above holds here too, so they must leave the process at its very la
 So one case stays (`jvm-exit-keeps-an-estimate-in-an-outage`): a JVM exits, another hook lets the stream finish, and the cluster is away when the usage comes.
 The only ways to close it are to bill no estimate at any JVM's exit, which loses every open stream's prompt at each deploy without a drain, or to stop the streams, which breaks every drain.
 
+A usage can also come after Python's exit hook, from a later hook or a daemon thread, or after 15 minutes of silence (`late-usage-leaves-a-billed-estimate`). Such a call looks like a hang-up until then, and a hang-up must be billed its estimate.
+
 ## After a release
 
 | Option | Verdict |

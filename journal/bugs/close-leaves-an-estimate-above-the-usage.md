@@ -12,4 +12,4 @@ Once a prompt's estimate is billed, only the tokens beyond it can count as cache
 
 **Cost.** A process that is killed after its close loses those estimates, as it would before it. `process.exit()` waits up to 5 s if a close has left any. They are only logged if that client has its own `fetch`, or if an unchecked stream's spool is a function that an exit cannot await, or in Java any function.
 
-**Tests.** "A stream that outlasts its client" in `prices.csv`, each client's tests of spools, exits and a late usage, `expired-hold-keeps-a-reported-estimate.py` and `queue-keeps-a-closed-streams-estimate.py`.
+**Tests.** "A stream that outlasts its client" in `prices.csv`, each client's tests of spools, exits and a late usage, `expired-hold-keeps-a-reported-estimate.py`, `exit-after-a-close-bills-the-estimate.py` and `queue-keeps-a-closed-streams-estimate.py`.

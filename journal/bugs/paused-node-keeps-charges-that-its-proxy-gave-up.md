@@ -10,6 +10,6 @@
 
 That alone still left 18 of 500 cancelled gRPC calls billed, because the library queues answers, and a pause often falls between that queue and the socket. So a gRPC connection notes when each write to its socket begins. An allowed call is refunded if that write came after its deadline, or if it was cancelled first. Looking at the time after the write would not do, since a pause may then have followed an answer that was heard.
 
-**Cost.** Those 2 ms. An HTTP call has no deadline, so a pause between the last look and the write still leaves its request billed.
+**Cost.** Those 2 ms. An HTTP call has no deadline, so a pause between the last look and the write left its request billed, until [the log withdrew it](gate-keeps-a-charge-whose-answer-is-lost.md).
 
 **Tests.** `GateTest.afterAPauseAChargeIsRefundedIfItIsLateOrItsProxyTurnsOutToHaveLeft`, `paused-node-keeps-charges-that-envoy-gave-up.py` and `paused-node-keeps-charges-that-traefik-gave-up.py`.
