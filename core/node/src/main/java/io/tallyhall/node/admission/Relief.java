@@ -3,7 +3,7 @@ package io.tallyhall.node.admission;
 /**
  * How long a full I/O thread may pace any connection. A caller with 30 calls a second saves a
  * packet only at a far longer pace than {@link Pace} otherwise gives. That wait pays only while
- * calls queue anyway. See journal/full-io-threads.md.
+ * calls queue for this thread anyway. See journal/full-io-threads.md.
  */
 final class Relief {
   /** A thread's host may take the rest unseen. */
@@ -30,9 +30,29 @@ final class Relief {
   /** From 0 to 1. */
   private double level;
 
-  /** {@code busyShare} is how much of that time the thread ran or waited for a core. */
-  void adapt(long elapsedNanos, double busyShare, boolean callsQueue) {
-    boolean rises = callsQueue && busyShare > FULL_SHARE;
+  private long passages;
+  private long heldNanos;
+
+  /** See {@link Admission#heldByThisThread}. */
+  void held(int count, long nanos) {
+    passages += count;
+    heldNanos += count * nanos;
+  }
+
+  /**
+   * Ends an interval. If calls queue mainly elsewhere, fewer packets would not help them, and wider
+   * windows would lengthen that queue.
+   *
+   * @param busyShare how much of it the thread ran or waited for a core
+   * @param queuedMs a call's mean wait for any thread or log
+   */
+  void adapt(long elapsedNanos, double busyShare, double queuedMs) {
+    // A call passes twice: on its way in, and as an answer.
+    double hereMs = 2 * heldNanos / 1e6 / Math.max(1, passages);
+    passages = 0;
+    heldNanos = 0;
+    boolean rises =
+        busyShare > FULL_SHARE && hereMs > Math.max(Credit.LONGEST_QUEUE_MS, queuedMs / 2);
     level = Math.clamp(level + elapsedNanos / (rises ? RISING_NANOS : -FALLING_NANOS), 0, 1);
   }
 

@@ -190,6 +190,7 @@ final class FixedCapacityNode {
         return;
       }
       callsRead++;
+      admission.heldByThisThread(1, 0);
       Request.Decide call = (Request.Decide) request;
       boolean fits = admission.admits(call.op(), call.workspace(), flow.roomFor(timeoutMs, owed));
       Admission.Place place = fits ? admission.enter(request) : null;
@@ -225,6 +226,7 @@ final class FixedCapacityNode {
       Runnable tell =
           () -> {
             long backNanos = io.isCostly() ? time.nanos() - decidedNanos : 0;
+            admission.heldByThisThread(1, backNanos);
             admission.answered(place, answer, time.nanos() - cameNanos, queuedNanos + backNanos);
             answer(id, answer);
           };

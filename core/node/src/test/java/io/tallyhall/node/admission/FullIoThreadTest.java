@@ -49,6 +49,18 @@ class FullIoThreadTest {
     assertThat(light.worstSecondMs(0.99)).isLessThan(20);
   }
 
+  /** Wider windows would only lengthen that queue. */
+  @Test
+  void norDoesAQueueAtTheDecisionThread() {
+    run(1_000, 9, 0);
+    node.decisionsPerMs = 8.5;
+    long before = node.io.packets;
+    run(2_000, 9, 0);
+
+    assertThat(light.mostUndecided()).as("the queue").isGreaterThan(900);
+    assertThat((node.io.packets - before) / (2_000 * 8.5)).isGreaterThan(1.9);
+  }
+
   @Test
   void norDoesAHiccup() {
     run(1_000, 6, 0);
