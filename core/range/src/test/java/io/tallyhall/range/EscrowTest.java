@@ -258,6 +258,34 @@ class EscrowTest {
     assertThat(rig.charge(rig.keyIn(2), 100).status()).isEqualTo(Status.ALLOWED);
   }
 
+  @Test
+  void everyHolderIsFundedAfterOneHugeChargeThoughNoCallFollowsIt() {
+    Rig rig = Rig.withLimit(1_000_000_000, 4);
+    rig.charge(rig.keyIn(1), 999_000_000);
+    rig.pass(1_500);
+    assertThat(rig.balance(0).free()).as("the pool").isGreaterThan(875_000);
+    rig.delivers = _ -> false;
+
+    for (int range = 0; range < 4; range++) {
+      assertThat(rig.charge(rig.keyIn(range), 20_000).status()).isEqualTo(Status.ALLOWED);
+    }
+    rig.assertSound();
+  }
+
+  @Test
+  void aBudgetThatHasDeniedSinceItsHugeChargeStaysGathered() {
+    Rig rig = Rig.withLimit(1_000_000_000, 4);
+    rig.charge(rig.keyIn(1), 999_000_000);
+    rig.reserve(rig.keyIn(2), 999_000, 60_000);
+    rig.pass(500);
+    assertThat(rig.charge(rig.keyIn(3), 2_000).status()).isEqualTo(Status.DENIED);
+    long round = rig.balance(0).round();
+
+    rig.pass(5_000);
+
+    assertThat(rig.balance(0).round()).isEqualTo(round).isOdd();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void oneHugeChargeAmidSmallOnesGathersNothingWhereverItLands(int range) {
