@@ -241,10 +241,10 @@ final class NodeCommand implements Callable<Integer> {
         new WarmUp(settings.warmUp(), Runtime.getRuntime().maxMemory(), HttpWarmUp::json);
     HeapTarget heap = HeapTarget.start(warmUp::allocatedBytes);
     Server server = Server.start(settings, warmUp);
-    heap.startedServing(server::syncsPerLane);
+    heap.startedServing(server::syncsPerLane, server::isPressed);
     DiskCore.avoidFromNowOn();
     DecisionCore.keepFromNowOn();
-    warmUp.firstRound().thenRun(BackgroundThreads::giveWayFromNowOn);
+    BackgroundThreads.giveWayFromNowOn(warmUp.begunOrSkipped());
     ClassArchive.ofLauncher()
         .ifPresent(archive -> warmUp.whenThereIsRoom(archive::prepareInBackground));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));

@@ -1,7 +1,9 @@
 package io.tallyhall.server.runtime;
 
 import java.nio.file.Files;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
@@ -10,12 +12,10 @@ import java.util.regex.Pattern;
  * found by name, since the JVM starts some of them, at any time. Other systems are left alone.
  */
 public final class BackgroundThreads {
-  /**
-   * The optimizing compiler, the old generation's collector, merges, the feed, the rehearsal and
-   * heap growth.
-   */
-  private static final Pattern NAMES =
-      Pattern.compile("C2 Compiler|ZWorkerOld|merge-|feed-|warm-up|heap$");
+  /** The old generation's collector, merges, the feed, the rehearsal and heap growth. */
+  private static final String CHORES = "ZWorkerOld|merge-|feed-|warm-up|heap$";
+
+  private static final String OPTIMIZING_COMPILER = "C2 Compiler";
 
   /**
    * They keep a tenth of a contested core. With less, one that the JVM's next pause must wait for
@@ -26,22 +26,35 @@ public final class BackgroundThreads {
   private static final long LOOK_EVERY_SECONDS = 2;
 
   private final int niceness = OwnThread.first().niceness() + ADDED_NICENESS;
-  private final NewThreads threads = new NewThreads();
+  private Pattern names = Pattern.compile(CHORES);
+  private NewThreads threads = new NewThreads();
 
-  /** Only a privileged process could undo this, so it comes after the work of starting. */
+  /**
+   * Only a privileged process could undo this, so it comes after the work of starting. The
+   * optimizing compiler keeps its priority until {@code compilerMayWait}.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the process does.
-  public static void giveWayFromNowOn() {
+  public static void giveWayFromNowOn(CompletionStage<?> compilerMayWait) {
     if (Files.isDirectory(OwnThread.FOLDER)) {
-      Executors.newSingleThreadScheduledExecutor(
-              Thread.ofPlatform().name("nice").daemon().factory())
-          .scheduleWithFixedDelay(
-              new BackgroundThreads()::lowerNewThreads, 0, LOOK_EVERY_SECONDS, TimeUnit.SECONDS);
+      var threads = new BackgroundThreads();
+      ScheduledExecutorService looker =
+          Executors.newSingleThreadScheduledExecutor(
+              Thread.ofPlatform().name("nice").daemon().factory());
+      compilerMayWait.thenRunAsync(threads::includeCompiler, looker);
+      looker.scheduleWithFixedDelay(
+          threads::lowerNewThreads, 0, LOOK_EVERY_SECONDS, TimeUnit.SECONDS);
     }
+  }
+
+  void includeCompiler() {
+    names = Pattern.compile(CHORES + "|" + OPTIMIZING_COMPILER);
+    threads = new NewThreads();
+    lowerNewThreads();
   }
 
   void lowerNewThreads() {
     for (OwnThread thread : threads.look()) {
-      if (thread.isNamed(NAMES)) {
+      if (thread.isNamed(names)) {
         thread.setNiceness(niceness);
       }
     }

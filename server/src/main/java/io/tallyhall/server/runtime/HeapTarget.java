@@ -8,6 +8,7 @@ import java.lang.management.MemoryType;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -23,8 +24,10 @@ public final class HeapTarget {
   private static final long ADJUST_EVERY_MS = 250;
   private static final long MIN_HEADROOM_BYTES = 48 << 20;
 
-  /** Enough to keep the rehearsal to a few collections a second. An idle node keeps it. */
-  private static final long REHEARSAL_HEADROOM_BYTES = 96 << 20;
+  /**
+   * Enough to keep a replay or the rehearsal to a few collections a second. An idle node keeps it.
+   */
+  private static final long START_HEADROOM_BYTES = 96 << 20;
 
   /** Room for this much allocation is needed, or the collector would never rest. */
   private static final double NEEDED_SECONDS = 0.7;
@@ -33,6 +36,12 @@ public final class HeapTarget {
    * After each collection a thread pays for every compiled method that it enters, so few is best.
    */
   private static final double AHEAD_SECONDS = 120;
+
+  /**
+   * While the heap grows it has no free page, so every thread touches fresh memory. A node with a
+   * backlog therefore grows only by this much, and by the rest later.
+   */
+  private static final double PRESSED_AHEAD_SECONDS = 3;
 
   /** Roughly a thousand requests a second. Below it, a small heap matters more. */
   private static final double BUSY_BYTES_PER_SECOND = 6 << 20;
@@ -65,6 +74,7 @@ public final class HeapTarget {
   private final LongSupplier rehearsalBytes;
   private volatile boolean serving;
   private volatile LongSupplier syncs = () -> 0;
+  private volatile BooleanSupplier isPressed = () -> false;
   private long syncsBefore;
   private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
   private long adjustedNanos = System.nanoTime();
@@ -91,7 +101,8 @@ public final class HeapTarget {
   }
 
   /** What starting up allocates says nothing about the load to come. */
-  public void startedServing(LongSupplier syncsPerLane) {
+  public void startedServing(LongSupplier syncsPerLane, BooleanSupplier nodeIsPressed) {
+    isPressed = nodeIsPressed;
     syncs = syncsPerLane;
     serving = true;
   }
@@ -99,7 +110,7 @@ public final class HeapTarget {
   private void adjust() {
     long rehearsed = rehearsalBytes.getAsLong();
     double leastHeadroom =
-        rehearsed > rehearsedBytes ? REHEARSAL_HEADROOM_BYTES : MIN_HEADROOM_BYTES;
+        !serving || rehearsed > rehearsedBytes ? START_HEADROOM_BYTES : MIN_HEADROOM_BYTES;
     rehearsedBytes = rehearsed;
     long allocated =
         threads.getTotalThreadAllocatedBytes()
@@ -117,22 +128,29 @@ public final class HeapTarget {
     long survivingBytes =
         pools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
     double needed = 1.5 * survivingBytes + Math.max(leastHeadroom, NEEDED_SECONDS * bytesPerSecond);
-    double ahead = AHEAD_SECONDS * servingBytesPerSecond;
-    double wanted = Math.min(needed + ahead, Math.min(BUSY_HEAP_BYTES, maxBytes / 2));
+    double wanted = wantedBytes(needed);
     // Not by the heap's size alone, or a collector that does not grow would be asked for ever.
     if (busyMs >= BUSY_FOR_MS && wanted > LEAST_GROWTH * Math.max(grownBytes, heapBytes())) {
-      growTo(wanted);
+      grow(needed);
     }
     aimAt(Math.max(needed, TARGET_SHARE * heapBytes()));
   }
 
+  private double wantedBytes(double needed) {
+    double seconds = isPressed.getAsBoolean() ? PRESSED_AHEAD_SECONDS : AHEAD_SECONDS;
+    double most = Math.min(BUSY_HEAP_BYTES, maxBytes / 2);
+    return Math.min(needed + seconds * servingBytesPerSecond, most);
+  }
+
   /** Garbage is the only way to ask a running JVM for more heap. */
-  private void growTo(double bytes) {
-    grownBytes = bytes;
+  private void grow(double needed) {
+    double bytes = wantedBytes(needed);
     aimAt(LEAST_GROWTH * bytes);
     for (long made = 0; made < bytes && heapBytes() < bytes; made += BALLAST_BYTES) {
       ballast = new byte[BALLAST_BYTES];
+      bytes = Math.min(bytes, wantedBytes(needed));
     }
+    grownBytes = Math.max(grownBytes, bytes);
   }
 
   private static double heapBytes() {

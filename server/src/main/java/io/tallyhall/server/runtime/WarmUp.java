@@ -43,6 +43,11 @@ public final class WarmUp {
 
   private static final int CORES_FOR_OPENING = 4;
 
+  /** Beside a node that is pressed, it plays for this long and then rests for the other time. */
+  private static final long PLAY_NANOS = 5_000_000;
+
+  private static final long REST_NANOS = 95_000_000;
+
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
   private final CompletableFuture<Void> begun = new CompletableFuture<>();
@@ -52,6 +57,9 @@ public final class WarmUp {
   private volatile boolean hasOpened;
   private volatile long startNanos;
   private volatile long allocatedBytes;
+  private volatile BooleanSupplier isPressed = () -> false;
+  private long lookedNanos = System.nanoTime();
+  private long restedNanos;
 
   /**
    * @param limit zero for no rehearsal
@@ -61,6 +69,10 @@ public final class WarmUp {
     besideNode = heapBytes >= ROOMY_HEAP_BYTES;
     this.limit = besideNode ? limit : Collections.min(List.of(limit, LONGEST_WAIT));
     this.replies = replies;
+  }
+
+  public void restWhile(BooleanSupplier nodeIsPressed) {
+    isPressed = nodeIsPressed;
   }
 
   /** For a new node, which must then {@link #awaitTurnToServe}. */
@@ -125,12 +137,17 @@ public final class WarmUp {
     }
   }
 
+  /** Until then a restarted node's callers are waiting for the compiler. */
+  public CompletionStage<Void> begunOrSkipped() {
+    return begun.runAfterEither(firstRound, () -> {});
+  }
+
   /** Never, if there is no rehearsal. */
   public CompletionStage<Void> begun() {
     return begun;
   }
 
-  public CompletionStage<Void> firstRound() {
+  CompletionStage<Void> firstRound() {
     return firstRound;
   }
 
@@ -181,7 +198,19 @@ public final class WarmUp {
 
   private boolean goesOn() {
     allocatedBytes = threads.getCurrentThreadAllocatedBytes();
-    return nanosUntil(limit) > 0;
+    if (System.nanoTime() - lookedNanos >= PLAY_NANOS) {
+      restIfPressed();
+    }
+    return nanosUntil(limit) + restedNanos > 0;
+  }
+
+  /** Rests do not count against the limit, or a node that starts busy would rehearse nothing. */
+  private void restIfPressed() {
+    if (isPressed.getAsBoolean()) {
+      LockSupport.parkNanos(REST_NANOS);
+      restedNanos += REST_NANOS;
+    }
+    lookedNanos = System.nanoTime();
   }
 
   private long nanosUntil(Duration afterStart) {

@@ -33,6 +33,27 @@ class BeatTest {
   }
 
   @Test
+  void aBacklogOrAFullThreadOnAnyLanePressesTheNodeUntilItHasPassed() {
+    Beat other = beat.ofAnotherLane();
+    decisionShare = 0.6;
+    gapAt(20);
+    assertThat(other.isPressed(now)).isFalse();
+
+    decisionShare = 1;
+    gapAt(0);
+    assertThat(other.isPressed(now)).isTrue();
+    assertThat(other.isPressed(now + 1_000 * STEP_NANOS)).as("without another turn").isFalse();
+
+    beat = beat(Beat.AUTOMATIC, 4);
+    decisionShare = 0.2;
+    for (int call = 0; call < 1_000; call++) {
+      beat.requestStarted();
+    }
+    gapAt(0);
+    assertThat(beat.isPressed(now)).isTrue();
+  }
+
+  @Test
   void theBeatLengthensAsTheMachineFills() {
     assertThat(gapAt(2)).as("too few requests to gather another").isZero();
     assertThat(gapAt(20)).isEqualTo(150_000);

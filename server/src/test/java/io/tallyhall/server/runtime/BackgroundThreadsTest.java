@@ -29,6 +29,21 @@ class BackgroundThreadsTest {
     }
   }
 
+  @Test
+  void theCompilerGivesWayOnlyOnItsCue() throws Exception {
+    BackgroundThreads threads = new BackgroundThreads();
+    try (ExecutorService compiler = named("C2 Compiler")) {
+      int usual = niceness(compiler);
+      threads.lowerNewThreads();
+      threads.lowerNewThreads();
+      assertThat(niceness(compiler)).isEqualTo(usual);
+
+      threads.includeCompiler();
+
+      assertThat(niceness(compiler)).isEqualTo(Math.min(usual + 10, 19));
+    }
+  }
+
   private static ExecutorService named(String name) {
     return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
   }

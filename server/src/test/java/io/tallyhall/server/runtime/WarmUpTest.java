@@ -49,6 +49,19 @@ class WarmUpTest {
   }
 
   @Test
+  void aRestartedNodesCompilerMayWaitOnlyOnceTheNodeIsCalm() {
+    WarmUp warmUp = new WarmUp(BRIEF, LARGE_HEAP_BYTES, _ -> {});
+    warmUp.startOnceCalm(() -> released.join() == null, BRIEF);
+    CompletableFuture<Void> cue = warmUp.begunOrSkipped().toCompletableFuture();
+    assertThat(cue).isNotDone();
+
+    release();
+
+    cue.join();
+    warmUp.firstRound().toCompletableFuture().join();
+  }
+
+  @Test
   void aSmallHeapIsNeverSharedWithTheRehearsal() {
     AtomicBoolean played = new AtomicBoolean();
     WarmUp warmUp = new WarmUp(BRIEF, SMALL_HEAP_BYTES, _ -> played.set(true));
