@@ -36,7 +36,7 @@ class BeatTest {
   void aBacklogOrAFullThreadOnAnyLanePressesTheNodeUntilItHasPassed() {
     Beat other = beat.ofAnotherLane();
     decisionShare = 0.6;
-    gapAt(20);
+    gapAt(0);
     assertThat(other.isPressed(now)).isFalse();
 
     decisionShare = 1;
