@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.cluster.load.CoreTimes;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,33 @@ class RepairTest {
     zoneOfTheDirectorysLeader().subList(0, 2).forEach(TestNode::unplug);
 
     cluster.await("the repair", 50_000, () -> cluster.isWhole(3));
+  }
+
+  @Test
+  void aNodeThatIsShortOfTimeMakesOneCopyAtATime() {
+    cluster.demand.setSkewed(2_000, 24_000);
+    CoreTimes robbed =
+        new CoreTimes() {
+          @Override
+          public long stolen() {
+            return cluster.nanos() / 4;
+          }
+        };
+    cluster.nodes.forEach(node -> node.cluster.resources().watch(robbed));
+    cluster.run(10_000);
+
+    zoneOfTheDirectorysLeader().getFirst().unplug();
+
+    cluster.await(
+        "the repair",
+        50_000,
+        () -> {
+          assertThat(cluster.groups())
+              .filteredOn(range -> !range.learners().isEmpty())
+              .map(RangeDescriptor::leader)
+              .doesNotHaveDuplicates();
+          return cluster.isWhole(3);
+        });
   }
 
   private List<TestNode> zoneOfTheDirectorysLeader() {
