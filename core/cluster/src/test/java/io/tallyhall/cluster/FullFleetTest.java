@@ -98,6 +98,7 @@ class FullFleetTest {
     fleet.rampUp().run(20).split(32).run(25);
 
     assertThat(fleet.worstMillis(40)).isLessThan(300);
+    assertThat(hotNodes(fleet)).allMatch(node -> node.cluster.load().applied() < 215_000);
   }
 
   @Test
@@ -201,7 +202,12 @@ class FullFleetTest {
   }
 
   private static List<TestNode> hotNodes(BusyFleet fleet) {
-    List<Long> voters = fleet.hotRanges().getFirst().voters();
+    List<Long> voters =
+        fleet.hotRanges().stream()
+            .filter(range -> range.bounds().contains(Position.home(BusyFleet.HOT)))
+            .findAny()
+            .orElseThrow()
+            .voters();
     return fleet.cluster.nodes.stream().filter(node -> voters.contains(node.id())).toList();
   }
 }

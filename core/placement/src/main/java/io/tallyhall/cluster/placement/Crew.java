@@ -91,8 +91,7 @@ record Crew(
   int serversForLoad() {
     int servers = voters;
     while (isWarm()
-        && ((traffic.rate() + CLAIM_IN_REQUESTS * traffic.claims()) * voters / servers
-                > MOST_RATE_OF_A_SET
+        && (rateWithClaims() * voters / servers > MOST_RATE_OF_A_SET
             || (traffic.callers() > 0 && part(1.0 / servers).leading() > MOST_WORK_OF_A_SERVER))) {
       servers *= 2;
     }
@@ -101,6 +100,17 @@ record Crew(
 
   boolean hasOutgrownItsSet() {
     return serversForLoad() > voters;
+  }
+
+  /** Whether home's replicas have more of it than a set can apply, less what is on its way out. */
+  boolean overfillsItsSet() {
+    List<Long> members = homeReplica().map(ReplicaView::voters).orElse(List.of());
+    double width =
+        slices.stream()
+            .filter(slice -> members.contains(slice.leader()) && slice.learners().isEmpty())
+            .mapToDouble(Crew::widthOf)
+            .sum();
+    return width * rateWithClaims() > MOST_RATE_OF_A_SET;
   }
 
   /** Whether it is split, and needs more servers than its home has. */
@@ -121,6 +131,8 @@ record Crew(
     int needed = Math.max(ordered, serversForLoad());
     if (!isWide()) {
       return Need.NONE;
+    } else if (overfillsItsSet()) {
+      return Need.LOAD;
     } else if (needed <= voters || width <= 1.0 / needed + ROUNDING) {
       return amongIdleServers ? Need.CHOICE : Need.NONE;
     }
@@ -143,6 +155,10 @@ record Crew(
 
   Traffic part(double width) {
     return new Traffic(width * traffic.rate(), traffic.callers(), 0);
+  }
+
+  private double rateWithClaims() {
+    return traffic.rate() + CLAIM_IN_REQUESTS * traffic.claims();
   }
 
   private double hotRate() {

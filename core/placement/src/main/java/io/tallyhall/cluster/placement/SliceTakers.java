@@ -33,6 +33,9 @@ final class SliceTakers {
   /** A small server's waits grow from this fullness on, however many I/O threads share it. */
   private static final double LEAST_CAPACITY = 22_000;
 
+  /** Of a mean node. A full cluster's quick servers bore one slice each, and not two. */
+  private static final double WITH_ONE_SLICE = 1.4;
+
   private final Site site;
   private final Parts parts;
   private final Offers offers;
@@ -179,7 +182,13 @@ final class SliceTakers {
   private double roomUnderLoad(MemberLoad node, double ownFullness) {
     Traffic part = crew.part(widths.of(node.member().id()));
     boolean framesOnlyGrowFuller = part.leading() < framePerCall(part.rate());
-    return framesOnlyGrowFuller ? Double.MAX_VALUE : ownFullness - otherCost(node) / 2;
+    double room = framesOnlyGrowFuller ? Double.MAX_VALUE : ownFullness - otherCost(node) / 2;
+    // Fullness hardly shows a full decision thread, which only the loss of replicas relieves.
+    boolean mustShed = crew.overfillsItsSet() || site.meter().isOverloaded();
+    if (mustShed && part.rate() == 0 && Fitness.at(site).isQuick(node.load())) {
+      return Math.max(room, WITH_ONE_SLICE * site.peerLoads().mean(site.meter().actual()).cost());
+    }
+    return room;
   }
 
   /** Of the other workspaces that it leads. */
