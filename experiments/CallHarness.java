@@ -36,6 +36,9 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
   static final boolean RESENDS = !Boolean.getBoolean("noResends");
   static final int SUBJECTS = Integer.getInteger("subjects", 0);
 
+  /** More than one have Zipf popularity, with an exponent of 0.8. */
+  static final int WORKSPACES = Integer.getInteger("workspaces", 1);
+
   static final String SHOP = "quillbyte-1a2b3c4d";
   static final long START_MS = 1_800_000_000_000L;
 
@@ -125,6 +128,11 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
       if (i == 2_500 && SUBJECTS > 0) node.attempt(each, each.position(), Long.MAX_VALUE, _ -> {});
       turn();
     }
+    for (int i = 1; i < WORKSPACES; i++) {
+      put = new Request.PutLimit("workspace-" + i, "tokens", put.spec(), 1L << 52, null, i + 2);
+      node.attempt(put, put.position(), Long.MAX_VALUE, _ -> {});
+      if (i % 100 == 0) turn();
+    }
     for (int i = 0; i < turns + 20_001; i++) later.add(new ArrayList<>());
   }
 
@@ -153,7 +161,7 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
 
   void start() {
     RangeAttempt.prefetch(batch);
-    for (RangeAttempt attempt : batch) node.attempt(attempt);
+    node.attempt(batch);
   }
 
   void edge(int turn, int perTurn, int perFrame) {
@@ -179,16 +187,18 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
   List<byte[]> frames(int turn, int perTurn, int perFrame) {
     List<Request> due = later.set(turn, null);
     for (int i = 0; i < perTurn / 1.53; i++) {
+      int number = (int) (WORKSPACES * Math.pow(random.nextDouble(), 5));
+      String shop = number == 0 ? SHOP : "workspace-" + number;
       String key = new UUID(random.nextLong(), random.nextLong()).toString();
       Amounts amounts = Amounts.of("tokens", 200 + random.nextInt(4_000));
       boolean reserve = random.nextInt(100) < RESERVES;
       Request.Decide request =
-          (reserve ? Request.Decide.reserve(SHOP, key, amounts, 20_000) : Request.Decide.charge(SHOP, key, amounts)).firstSentAt(wallMillis());
+          (reserve ? Request.Decide.reserve(shop, key, amounts, 20_000) : Request.Decide.charge(shop, key, amounts)).firstSentAt(wallMillis());
       if (SUBJECTS > 0) request = request.by(Party.of("user-" + random.nextInt(SUBJECTS)));
       due.add(request);
       if (reserve && random.nextInt(100) > 0) {
         later.get(turn + 20 + random.nextInt(5_000))
-            .add(random.nextInt(25) == 0 ? Request.Decide.release(SHOP, key) : Request.Decide.commit(SHOP, key, Amounts.of("tokens", 150)));
+            .add(random.nextInt(25) == 0 ? Request.Decide.release(shop, key) : Request.Decide.commit(shop, key, Amounts.of("tokens", 150)));
       }
       // A hedge, which meets its original in flight or just decided.
       if (RESENDS && random.nextInt(100) < 6) (random.nextBoolean() ? due : later.get(turn + 2)).add(request);
