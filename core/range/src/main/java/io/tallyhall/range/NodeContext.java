@@ -108,7 +108,7 @@ final class NodeContext extends TurnScheduler {
 
   @Override
   public void redispatch(RangeAttempt attempt) {
-    soonForNoLeader(() -> service.dispatch(attempt.anew(), false));
+    soonForNoLeader(() -> service.dispatchAgain(attempt.anew()));
   }
 
   @Override

@@ -2,8 +2,8 @@ package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,24 +21,32 @@ public final class OpenCalls {
   private static final int ANSWERED = -1;
   private static final int HAS_FAILED = -2;
 
+  private static final int LEAST_SLOTS = 64;
+
   private final List<RangeAttempt> held = new ArrayList<>();
   private final List<Answer> heldAnswers = new ArrayList<>();
 
-  /** Each call knows its slot here, so answering it loads no other call. */
-  private final List<@Nullable RangeAttempt> slots = new ArrayList<>();
+  /**
+   * Each call knows its slot here, so answering it loads no other call. Calls that come together
+   * are mostly answered together, so they get neighbouring slots. At most half are taken.
+   */
+  private @Nullable RangeAttempt[] slots = new RangeAttempt[LEAST_SLOTS];
 
-  private final IntArrayList vacantSlots = new IntArrayList();
+  private int lastTaken;
+  private int open;
   private boolean holding;
 
   public void open(RangeAttempt call) {
-    call.openIn = this;
-    if (vacantSlots.isEmpty()) {
-      call.slot = slots.size();
-      slots.add(call);
-    } else {
-      call.slot = vacantSlots.popInt();
-      slots.set(call.slot, call);
+    if (2 * ++open > slots.length) {
+      lastTaken = slots.length - 1;
+      slots = Arrays.copyOf(slots, 2 * slots.length);
     }
+    do {
+      lastTaken = (lastTaken + 1) & (slots.length - 1);
+    } while (slots[lastTaken] != null);
+    slots[lastTaken] = call;
+    call.slot = lastTaken;
+    call.openIn = this;
   }
 
   /** Answers wait from now on, since the entry that they come from may yet throw. */
@@ -62,7 +70,9 @@ public final class OpenCalls {
   }
 
   List<RangeAttempt> within(Bounds bounds) {
-    return slots.stream().filter(call -> call != null && bounds.contains(call.position())).toList();
+    return Arrays.stream(slots)
+        .filter(call -> call != null && bounds.contains(call.position()))
+        .toList();
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -70,8 +80,8 @@ public final class OpenCalls {
     int slot = call.slot;
     call.slot = answer == FAILED || slot == HAS_FAILED ? HAS_FAILED : ANSWERED;
     if (slot >= 0) {
-      slots.set(slot, null);
-      vacantSlots.push(slot);
+      slots[slot] = null;
+      open--;
       if (holding) {
         held.add(call);
         heldAnswers.add(answer);

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,12 +71,29 @@ public final class TermGuard {
 
   /** An exception fails only that call, if there is one. Returns whether the work ended well. */
   public boolean run(@Nullable RangeAttempt call, Runnable work) {
-    return endRun(distrusted ? null : attempt(call, work, Runnable::run));
+    return endRun(distrusted ? null : attempt(call, work));
   }
 
-  /** The same, with no lambda made for each call. */
-  public void runOn(RangeAttempt call, Consumer<RangeAttempt> work) {
-    endRun(distrusted ? null : attempt(call, call, work));
+  /** The same for each of those calls in turn, until no more work may be done. */
+  public void runEach(RangeAttempt[] calls, int from, int to, ObjIntConsumer<RangeAttempt> work) {
+    for (int next = from; next < to && !distrusted; ) {
+      TermGuard outerGuard = node.guard;
+      RangeAttempt outerCall = node.call;
+      Throwable fault = null;
+      node.guard = this;
+      try {
+        while (next < to && turnTo(calls[next])) {
+          work.accept(calls[next], next++);
+        }
+      } catch (RuntimeException | AssertionError | StackOverflowError e) {
+        lastThrower = node.call;
+        fault = e;
+      } finally {
+        node.guard = outerGuard;
+        node.call = outerCall;
+      }
+      endRun(fault);
+    }
   }
 
   private boolean endRun(@Nullable Throwable fault) {
@@ -104,7 +121,7 @@ public final class TermGuard {
 
   /** For work that only proposes what is due, which the ledger checks. It fails no call. */
   public void runChore(Runnable chore) {
-    Throwable fault = distrusted ? null : attempt(null, chore, Runnable::run);
+    Throwable fault = distrusted ? null : attempt(null, chore);
     if (fault != null) {
       report("A range puts off work that is due", fault);
     }
@@ -118,7 +135,7 @@ public final class TermGuard {
     if (hasFaulted && workspacesPutOff.contains(workspace.workspace())) {
       return false;
     }
-    Throwable fault = distrusted ? null : attempt(null, part, Runnable::run);
+    Throwable fault = distrusted ? null : attempt(null, part);
     if (fault != null) {
       workspacesPutOff.add(workspace.workspace());
       report("A workspace's work that is due is put off", fault);
@@ -142,7 +159,7 @@ public final class TermGuard {
 
   /** For a part of ending the term, which runs whatever has gone before. */
   public void runEnding(Runnable work) {
-    Throwable fault = attempt(null, work, Runnable::run);
+    Throwable fault = attempt(null, work);
     if (fault != null) {
       distrust(fault);
     }
@@ -184,13 +201,13 @@ public final class TermGuard {
     }
   }
 
-  private <T> @Nullable Throwable attempt(@Nullable RangeAttempt call, T on, Consumer<T> work) {
+  private @Nullable Throwable attempt(@Nullable RangeAttempt call, Runnable work) {
     TermGuard outerGuard = node.guard;
     RangeAttempt outerCall = node.call;
     node.guard = this;
     node.call = call;
     try {
-      work.accept(on);
+      work.run();
       return null;
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       lastThrower = node.call;
