@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * seconds, and finding them here costs a fraction of a disk read.
  */
 final class FlushedTables {
-  /** As long as the clients resend by default. */
-  private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** Past a call's last resends, since reading one from a file costs as much as ten new calls. */
+  private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final int MAX_TABLES = 10;
 

@@ -73,6 +73,7 @@ class RecordStoreTest {
   void aPromptResendNeedsNoDiskRead() {
     Map<Position, String> records = node.putMany(100);
     node.flush();
+    node.machine.advanceMillis(20_000);
     node.assertHolds(records);
     assertThat(node.store.stats().reads()).isZero();
     node.machine.advanceMillis(20_000);
