@@ -58,26 +58,37 @@ final class BloomFilter extends KeyFilter implements KeyFilter.Builder {
     }
   }
 
-  /** One bit for each of at most 64 keys, whose lines should have been {@link #touch touched}. */
-  long mayHold(long[] hashes, int count) {
+  /**
+   * For each of at most 64 keys, its first bit. That rules out two thirds of the absent ones, for
+   * little more than loading their lines would cost. No branch here waits for memory.
+   */
+  long sift(long[] hashes, int count) {
     long passed = 0;
     for (int i = 0; i < count; i++) {
-      passed |= firstBits(hashes[i]) << i;
+      // Spelt out, as in touch.
+      long line = Math.unsignedMultiplyHigh(hashes[i], lines) >>> folds;
+      passed |= (buffer.getLong((int) (line * LINE_BYTES)) >>> Row.mix(hashes[i]) & 1) << i;
     }
-    for (long left = passed; left != 0; left &= left - 1) {
-      if (!mayHold(hashes[Long.numberOfTrailingZeros(left)])) {
-        passed &= ~Long.lowestOneBit(left);
+    return passed;
+  }
+
+  /** Which it may hold, of the keys that {@link #sift} has passed. */
+  long mayHold(long[] hashes, long sifted) {
+    long passed = 0;
+    for (long left = sifted; left != 0; left &= left - 1) {
+      long hash = hashes[Long.numberOfTrailingZeros(left)];
+      if (twoLaterBits(hash) != 0 && mayHold(hash)) {
+        passed |= Long.lowestOneBit(left);
       }
     }
     return passed;
   }
 
-  /** 1 if the key's first three bits are set, else 0. No branch here waits for memory. */
-  long firstBits(long hash) {
+  /** 1 if the key's second and third bits are set, else 0. No branch here waits for memory. */
+  long twoLaterBits(long hash) {
     long line = lineOf(hash);
     long choices = Row.mix(hash);
-    return (word(line) >>> choices)
-        & (word(line + Long.BYTES) >>> (choices >>> BITS_PER_WORD_CHOICE))
+    return (word(line + Long.BYTES) >>> (choices >>> BITS_PER_WORD_CHOICE))
         & (word(line + 2 * Long.BYTES) >>> (choices >>> (2 * BITS_PER_WORD_CHOICE)))
         & 1;
   }

@@ -106,6 +106,7 @@ final class LiveFiles {
   /** See {@link KeyRecords#probeFiles}. */
   void probe(Position[] positions, int count, long[] results) {
     long[] hashes = new long[Math.min(count, Long.SIZE)];
+    long[] sifted = new long[openFilters.length];
     try {
       for (int from = 0; from < count; from += hashes.length) {
         int keys = Math.min(hashes.length, count - from);
@@ -113,14 +114,12 @@ final class LiveFiles {
           hashes[i] = Row.hash(positions[from + i]);
         }
         // All the files first: a few keys alone would leave each file's miss to be waited for.
-        long touched = 0;
-        for (BloomFilter filter : openFilters) {
-          touched += filter.touch(hashes, keys);
+        for (int file = 0; file < sifted.length; file++) {
+          sifted[file] = openFilters[file].sift(hashes, keys);
         }
         long passed = open.size() == all.size() ? 0 : probeClosed(positions, from, hashes, keys);
-        Prefetch.keep(touched);
-        for (BloomFilter filter : openFilters) {
-          passed |= filter.mayHold(hashes, keys);
+        for (int file = 0; file < sifted.length; file++) {
+          passed |= openFilters[file].mayHold(hashes, sifted[file]);
         }
         for (int i = 0; i < keys; i++) {
           results[from + i] = (passed >>> i & 1) == 0 ? endMark : KeyRecords.NOTHING_RULED_OUT;

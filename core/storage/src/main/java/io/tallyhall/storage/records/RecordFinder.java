@@ -111,7 +111,7 @@ final class RecordFinder {
       // A first pass without branches lets the cache misses of all the filters overlap.
       long possible = 0;
       for (int i = base; i < Math.min(filters.length, base + Long.SIZE); i++) {
-        possible |= marks[i] < ruledOut ? 0 : filters[i].firstBits(hash) << i;
+        possible |= marks[i] < ruledOut ? 0 : filters[i].twoLaterBits(hash) << i;
       }
       for (; possible != 0; possible &= possible - 1) {
         RecordFile file = live.open.get(base + Long.numberOfTrailingZeros(possible));
