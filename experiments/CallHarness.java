@@ -25,8 +25,10 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
 
   static final com.sun.management.ThreadMXBean THREADS =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-  /** Calls that an I/O thread hands over at once. */
+  /** Calls that an I/O thread probes at once. It hands over at least 32. */
   static final int ROUND = Integer.getInteger("round", 8);
+
+  static final int HANDED = Math.max(ROUND, 32);
 
   /** MiB that other work pushes through the decision thread's caches between turns. */
   static final long[] EVICTED = new long[Integer.getInteger("evict", 0) << 17];
@@ -38,6 +40,10 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
 
   /** More than one have Zipf popularity, with an exponent of 0.8. */
   static final int WORKSPACES = Integer.getInteger("workspaces", 1);
+
+  /** As in an overload: the percentage of holds that are polled, and the turns that a sync takes. */
+  static final int POLLS = Integer.getInteger("polls", 0);
+  static final int SYNC_TURNS = Integer.getInteger("syncTurns", 0);
 
   static final String SHOP = "quillbyte-1a2b3c4d";
   static final long START_MS = 1_800_000_000_000L;
@@ -60,6 +66,9 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
   final Executor io;
   RangeAttempt[] batch;
   Node node;
+  long range;
+  long syncEndsNanos;
+  Runnable synced;
   long nanos;
   long calls;
   long readJobs;
@@ -128,6 +137,7 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
       if (i == 2_500 && SUBJECTS > 0) node.attempt(each, each.position(), Long.MAX_VALUE, _ -> {});
       turn();
     }
+    node.attempt(new Request.FindRoutes(put.position()), put.position(), Long.MAX_VALUE, routes -> range = ((Answer.Routes) routes).routes().getFirst().range());
     for (int i = 1; i < WORKSPACES; i++) {
       put = new Request.PutLimit("workspace-" + i, "tokens", put.spec(), 1L << 52, null, i + 2);
       node.attempt(put, put.position(), Long.MAX_VALUE, _ -> {});
@@ -155,23 +165,32 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
     for (Stage stage : Stage.values()) {
       line += "%s %d/%d ".formatted(stage.name().toLowerCase(), cpu[stage.ordinal()] / calls, bytes[stage.ordinal()] / calls);
     }
-    return line + "| reads %d jobs %d retries %d".formatted(node.stats().records().reads(), readJobs,
+    return line + "| calls %d confirmed %d reads %d jobs %d retries %d".formatted(calls, statuses[Status.OK.ordinal()], node.stats().records().reads(), readJobs,
         statuses[Status.BUSY.ordinal()] + statuses[Status.MOVING.ordinal()]);
   }
 
   void start() {
-    RangeAttempt.prefetch(batch);
-    node.attempt(batch);
+    for (int i = 0; i < batch.length; i += HANDED) {
+      RangeAttempt[] round = Arrays.copyOfRange(batch, i, Math.min(batch.length, i + HANDED));
+      RangeAttempt.prefetch(round);
+      node.attempt(round);
+    }
   }
 
   void edge(int turn, int perTurn, int perFrame) {
     time(Stage.ENCODE, this::encode);
     answers.forEach(answer -> statuses[answer.status().ordinal()]++);
+    for (int i = 0; POLLS > 0 && i < answers.size(); i++) {
+      if (answers.get(i) instanceof Answer.Allowed allowed && allowed.hold() != null && random.nextInt(100) < POLLS) {
+        later.get(turn + 50).add(new Request.ConfirmHold(SHOP, answered.get(i).position(), range, allowed.hold().expiresAtMs()));
+      }
+    }
     answered.clear();
     answers.clear();
     List<byte[]> frames = frames(turn, perTurn, perFrame);
     decoded.clear();
     time(Stage.DECODE, () -> frames.forEach(frame -> Frames.readRequests(frame, 0, frame.length, handler)));
+    decoded.sort(Comparator.comparing(call -> !(call.request() instanceof Request.ConfirmHold)));
     batch = decoded.toArray(new RangeAttempt[0]);
     calls += batch.length;
     time(Stage.PROBE, () -> {
@@ -217,6 +236,10 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
 
   void turn() {
     nanos += 1_000_000;
+    if (synced != null && nanos > syncEndsNanos) {
+      callbacks.add(synced);
+      synced = null;
+    }
     time(Stage.DONE, () -> { for (int left = callbacks.size(); left > 0; left--) callbacks.remove().run(); });
     time(Stage.TURN, node::turn);
     while (!jobs.isEmpty()) jobs.remove().run();
@@ -244,7 +267,12 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
     jobs.add(() -> time(stage, () -> {
       try {
         T result = job.run();
-        callbacks.add(() -> done.accept(result));
+        if (lane == Lane.LOG) {
+          synced = () -> done.accept(result);
+          syncEndsNanos = nanos + SYNC_TURNS * 1_000_000L;
+        } else {
+          callbacks.add(() -> done.accept(result));
+        }
       } catch (IOException e) {
         throw new AssertionError(e);
       }

@@ -108,6 +108,30 @@ class ContainmentTest {
   }
 
   @Test
+  void theCallsThatCameWithOneThatThrowsGoOnInTheirOwnRanges() {
+    Rig rig = containing(Rig.withLimit(1_000, 2));
+    rig.pass(2_000);
+    var faulty = new Faulty(charge(rig.keyIn(1), 10), false);
+    List<Answer> answers = new ArrayList<>();
+    RangeAttempt[] calls = new RangeAttempt[200];
+    for (int i = 0; i < calls.length; i++) {
+      Request charge = charge("beside-" + i, 1);
+      calls[i] =
+          i == 7
+              ? faulty
+              : RangeAttempt.of(charge, charge.position(), Long.MAX_VALUE, answers::add);
+    }
+
+    rig.service.attempt(calls, 0, calls.length);
+
+    assertThat(rig.await(faulty.answers).status()).isEqualTo(Status.UNKNOWN);
+    rig.pass(10_000);
+    assertThat(answers).hasSize(199).hasOnlyElementsOfType(Answer.Allowed.class);
+    assertThat(rig.usage().used()).isEqualTo(199);
+    rig.assertSound();
+  }
+
+  @Test
   void aCopyThatWaitsForTheFailedCallsKeyIsAnswered() {
     Rig rig = containing(Rig.withLimit(100, 1));
     rig.service.attempt(new Faulty(charge("faulty", 10), false));
