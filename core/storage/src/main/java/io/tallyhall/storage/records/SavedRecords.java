@@ -1,6 +1,7 @@
 package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.PieceFile;
@@ -54,8 +55,13 @@ public record SavedRecords(List<SavedFile> files, long forgottenThroughMs) {
             || !rows.start(bytes, block.offset(), block.length())) {
           throw new DamagedException(name() + " is damaged");
         }
-        while (rows.nextInBlock()) {
-          stamps.merge(rows.position(), rows.endedAtMs, Math::max);
+        try {
+          while (rows.nextInBlock()) {
+            stamps.merge(rows.position(), rows.endedAtMs, Math::max);
+          }
+        } catch (MalformedException e) {
+          // Its checksum holds, but that file's times have another length.
+          throw new DamagedException(name() + " has another file's block");
         }
       }
       return stamps;
