@@ -74,22 +74,24 @@ A paced call may wait up to 48 ms for its frame, but it had queued about as long
 
 ## On real servers
 
-The third row's build ran on the 24. Plain runs had worst seconds of 125 and 91 ms, as usual. At twice the load **it showed no gain, and may have done harm:**
+The third row's build ran on the 24. Plain runs had worst seconds of 125 and 91 ms, as usual. At twice the load **it lost one pair and won the other, so no gain is shown:**
 
 | One run each, with hot workspaces kept on a crew | The hot worst second, ms | The fleet's worst; usual p99 |
 |---|--:|--:|
 | Without it | 10,617, with 224 undecided | 541; 92 |
 | With it | 68,047 undecided | 197; 130 |
 | With it, and with other changes to the node | 3,146 | 255; 135 |
+| Those changes without it | 36,050 undecided | 741; 218 |
+| Those changes with it, and with a beat of up to 4 ms on a server that gives the long pace | 29,458 undecided | 1,012; 332 |
 
-The crew's decision threads were full, and its I/O threads three quarters occupied. That met the rule, so we infer that wider windows lengthened a queue that fewer packets could not shorten.
-The rule now asks that calls wait over 10 ms for the I/O thread itself, and longer than anywhere else.
+The crew's decision threads were full, and its I/O threads three quarters occupied. That met the rule, so wider windows may have lengthened a queue that fewer packets could not shorten.
+The rule now asks that calls wait over 10 ms for the I/O thread itself, and longer than anywhere else. These runs do not test that form.
 
 ## Wrong guesses
 
 - **That an occupied thread is a full one.** At 90% it still answered in 15 ms, and a rule that went by that alone added 10 to 20 ms in a crowded run. Its rounds grow first, which gathers answers for nothing.
 - **That answers would wait for a full I/O thread.** They hardly do, since each round begins with them. The wait is that of new calls for their round's end, and a rule that timed only answers never fired.
-- **That a full server should also take longer turns.** A beat of up to 4 ms beside the long pace gave 3,457 ms against 1,909 in one pair on one machine, and was dropped. It was not tried on real servers.
+- **That a full server should also take longer turns.** A beat of up to 4 ms beside the long pace gave 3,457 ms against 1,909 in one pair on one machine, and no gain on the real servers. It was dropped.
 - **That `bench --packet-micros` charged each packet.** Since [quiet reads](call-trace.md#quiet-reads) it had charged one for each read of a caller's socket, which flattered an overloaded node. It is mended.
 
 ## What stands in the way
