@@ -9,19 +9,15 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 
 ### Bills and answers
 
+- The upgrade's history check failed once in CI, in a row that is not known, and passed in every later run. ([story](upgrade-check-failed-once.md))
+- By reading, a request behind Traefik is served and refunded if its connection breaks, the first call stays in doubt, and Traefik's copy of it is decided first.
+- In a suspended workspace, a released scope's work is spread over several keys, and none is its record key.
+- By reading, a split workspace's `low_balance` after a limit's deletion may count holds that ended just after it.
 - A final row's `credit_left` or `credit_expired` can be off beside a hold that outlasts a whole later period, an expiry in an unreadable period, or refunded room before a replacement. ([story](what-paid.md))
 - A hold does not grow after a whole workspace's soft limit has turned hard.
 - A denied charge in a split workspace can name the subject's limit although the workspace's resets later.
-- A purge may forget keys too soon if a slice is away for over two days.
-- By reading, a PUT of an override that is resent after the retention applies again.
-- `POST /v1/admin/tokens` takes one secret under two names, so revoking one name leaves it working.
-- After a restore that lost keys, `feed --into` sets aside rows that still count.
 - A restore makes a scheduled change that the old cluster refused.
-- Seeds 2281 and 3169 of `AlertsAgainstReferenceTest` send one threshold more than the reference, each with a hold on a replaced limit.
-- A period that ends without work in an outage sends no `low_balance`, and a split workspace's late one may count holds that ended just after the period.
-- In one run of a lossy `vouch` on 0.8.0 and an upgrade, `held` stayed above the holds that look-ups showed as open. Usage was exact. The vouch may have lost the binding of a subject's key.
-- A usage that comes after Python's exit hook, or after Java has abandoned a scope, could put cached tokens on top of the estimated prompt.
-- Java deletes a running bill in the background after the final one is settled, which a JVM's halt could cut short.
+- Seeds 2281 and 3169 of `AlertsAgainstReferenceTest` send one threshold more than the reference, each with a hold on a replaced limit. Seeds 4705 and 5095 differ in thresholds too, and were not traced.
 
 ### Memory and waiting
 
@@ -32,9 +28,10 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 - Spent credits whose expiries all differ stay in a lifetime limit's wallet until they expire, so very distant ones still fill it.
 - A recount is not charged to its entry's allowance (seed 1150 of the fuzzer).
 - `status` can advise a `vouch` that is then refused, because it would undo a split.
+- By reading, a poor member of a crew that was split with no `servers` gives up its slices but is not replaced, and a crew in a later lane finds no successor while the other servers' lanes of that number are spare.
+- A poll of the replicas waits for a full node's long pace like any call, which may lengthen the tail of reserves there.
 - Placement misses the bounds of two of its tests narrowly in some runs. ([story](bugs/split-into-one-keeps-servers.md))
 - No range merges on a node that is kept from running, so the upgrade's check fails on a very crowded machine.
-- Three seeds of the simulation are not traced. ([seeds](seeds-of-0.9.md))
 
 ### The console and the command line
 
