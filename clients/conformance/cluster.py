@@ -98,11 +98,16 @@ class Cluster:
         ranges = self.http.get("/v1/admin/ranges", params={"workspace": workspace}).json()["ranges"]
         return next(node for node in self.nodes if node["name"] == ranges[0]["leader"])
 
-    @contextmanager
-    def frozen(self, *nodes: Any) -> Iterator[None]:
+    def freeze(self, *nodes: Any) -> None:
+        """A node goes on answering until its first thread has been given a core to stop on."""
         for node in nodes:
             os.kill(node["pid"], signal.SIGSTOP)
+        eventually(lambda: all(_is_stopped(node["pid"]) for node in nodes))
+
+    @contextmanager
+    def frozen(self, *nodes: Any) -> Iterator[None]:
         try:
+            self.freeze(*nodes)
             yield
         finally:
             for node in nodes:
@@ -140,6 +145,10 @@ def _listens(node: Any) -> bool:
     """A killed process keeps its ports, and the lock on its folder, for a moment."""
     with socket.socket() as probe:
         return probe.connect_ex(("127.0.0.1", httpx.URL(node["http"]).port)) == 0
+
+
+def _is_stopped(pid: int) -> bool:
+    return subprocess.check_output(["ps", "-o", "state=", "-p", str(pid)]).startswith(b"T")
 
 
 def eventually(condition: Callable[[], object], seconds: int = 60) -> None:

@@ -85,8 +85,8 @@ def test_it_serves_through_an_outage_and_bills_once(tmp_path: Path) -> None:
         with ThreadPoolExecutor(count) as threads:
             assert set(threads.map(chat, [sdk] * count, range(count))) == {PROMPT}
 
-    def money() -> tuple[int, int]:
-        rows = cluster.ask("GET", f"/v1/workspaces/{org}/usage").get("usage", [])
+    def money(workspace: str = org) -> tuple[int, int]:
+        rows = cluster.ask("GET", f"/v1/workspaces/{workspace}/usage").get("usage", [])
         return next(((it["used"], it["held"]) for it in rows if it["name"] == "money"), (0, 0))
 
     def is_refused(caller: openai.OpenAI, status: int) -> bool:
@@ -114,14 +114,14 @@ def test_it_serves_through_an_outage_and_bills_once(tmp_path: Path) -> None:
                 serve(20)
                 assert is_refused(banned, 503)
             eventually(lambda: money() == (30 * COST, 0))
-            for node in cluster.nodes:
-                os.kill(node["pid"], signal.SIGSTOP)
+            cluster.freeze(*cluster.nodes)
             serve(20)
         with cluster.killed(*cluster.nodes):
             assert len([*spool.iterdir()]) >= 20
         with started(cluster, spool, signal.SIGTERM) as url:
             eventually(lambda: not any(spool.iterdir()))
             assert money() == (50 * COST, 0)
+            assert money("greedy") == (0, 0)
             headers = {"Authorization": f"Bearer {sdk.api_key}"}
             days = httpx.get(f"{url}/v1/usage/daily", headers=headers, timeout=60).json()
             assert days["status"] == "ok"

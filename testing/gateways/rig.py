@@ -58,8 +58,12 @@ def until(condition: Callable[[], object]) -> None:
         time.sleep(0.05)
 
 
+def _state_of(pid: int) -> str:
+    return subprocess.getoutput(f"ps -o stat= -p {pid}").strip()
+
+
 def has_exited(pid: int) -> bool:
-    state = subprocess.getoutput(f"ps -o stat= -p {pid}").strip()
+    state = _state_of(pid)
     # A zombie marked with "l" still has threads.
     return not state or (state.startswith("Z") and "l" not in state)
 
@@ -136,6 +140,8 @@ class Cluster:
         for node in nodes:
             os.kill(self.pids[node], signal.SIGSTOP)
         try:
+            # A node goes on answering until its first thread has been given a core to stop on.
+            until(lambda: all(_state_of(self.pids[node]).startswith("T") for node in nodes))
             yield
         finally:
             for node in nodes:

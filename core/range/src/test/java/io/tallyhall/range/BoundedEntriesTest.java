@@ -315,6 +315,7 @@ class BoundedEntriesTest {
     rig.budgetBytes = rig.usedBytes();
     Request grant = new Request.Grant(SHOP, "tokens", "new", 100, Answer.NEVER);
     assertThat(rig.ask(grant).status()).isEqualTo(Status.BUSY);
+    assertThat(rig.usage().remaining()).isZero();
     rig.pass(100);
     assertThat(rig.ask(grant).status()).isEqualTo(Status.GRANTED);
     assertThat(rig.usage().remaining()).isEqualTo(100);
