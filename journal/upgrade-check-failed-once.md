@@ -23,7 +23,7 @@ In all, 44 runs of that check passed at that commit, and three at later ones. Tw
 ## What is left
 
 - **The cap on `marks`.** At most 53 requests may be marked because their node resent them. Most runs had 2 to 28, and one with stalled threads had 36. A right product can pass the cap if it stalls often enough. We found no rule without a cap that is as strict, so it stays.
-- **Calls before the first step.** Many such resends take under 0.2 s, so they seem to follow handovers, which leaders also make by themselves. The checker believes a quick resend only near a step, and the callers began a second before the first. That was the only such second of a run, and they now begin with the first step. In 18 starts no resend fell into it, so this was probably not the cause.
+- **Calls before the first step.** Many such resends take under 0.2 s, so they seem to follow handovers, which leaders also make by themselves. The checker believes a quick resend only near a step, and the callers begin a second before the first. In 18 starts no resend fell into that second, so this was probably not the cause. We had the load begin with the first step, and took that back, since another model pointed out that nothing had shown the check to be wrong.
 - **A rare fault** in either release.
 
 ## Ranges that do not merge

@@ -87,10 +87,10 @@ class _Session:
         puts = [put | {"key": f"first {put['name']}"} for put in puts]
         for put in puts:
             self._caller.insist("put", put)
-        if self._settings.upgrade_from:
-            self._upgrade(self._settings.upgrade_from)
-        else:
-            with self._load(), contextlib.suppress(NotRecovered):
+        with self._load(), contextlib.suppress(NotRecovered):
+            if self._settings.upgrade_from:
+                self._upgrade(self._settings.upgrade_from)
+            else:
                 self._strike_until(self._began + self._settings.seconds)
         # This ends every attempt that is still under way, and makes the closing reads cold.
         self._strike("kill_all")
@@ -162,12 +162,9 @@ class _Session:
         with contextlib.closing(upgrade):
             if settings.old_clients:
                 upgrade.start_clients(settings.old_clients)
-            # No call may come before the first step: a node also resends when a leader hands over
-            # by itself, and the checker believes that only near a step.
-            with self._load(), contextlib.suppress(NotRecovered):
-                for name, step in upgrade.steps(self._faults):
-                    self._strike(name, step)
-                    time.sleep(1)
+            for name, step in upgrade.steps(self._faults):
+                time.sleep(1)
+                self._strike(name, step)
 
     def _reshape(self, name: str) -> None:
         """Runs beside another fault, which catches it half done."""
