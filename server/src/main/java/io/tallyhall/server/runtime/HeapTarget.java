@@ -39,7 +39,7 @@ public final class HeapTarget {
 
   /**
    * While the heap grows it has no free page, so every thread touches fresh memory. A node with a
-   * backlog therefore grows only by this much, and by the rest later.
+   * backlog therefore grows only by this much, and by the rest later. See journal/cold-load.md.
    */
   private static final double PRESSED_AHEAD_SECONDS = 3;
 
