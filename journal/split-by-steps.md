@@ -1,5 +1,7 @@
 # A split by steps
 
+In a busy cluster the slices now [stay on their crew](spread-or-stay.md), and a [dear server gives its slices up](bugs/slow-server-keeps-its-slice.md).
+
 ## The problem
 
 An operator's split of a hot range first cut thirds, and handed two to the followers. A second later each of the three cut its third, and copied the slices away ([crews](crews.md)).

@@ -8,7 +8,7 @@
 
 **Fix.** It looks at its settings only after the directory has taken the split's other note, which brings them up to date. If that note was not made, it asks the directory for the deletion.
 
-The first fix always asked. Its further write shifted the runs of `SpreadTest.movedRangesJoinTheirLeadersReplicaSets` and `FullFleetTest.aSteadyFleetOfDriftingMachinesCopiesHardlyAnything`, and both then missed their bounds narrowly (3.5 against under 3.5, and 9 copies against under 8). So placement does not keep those bounds in every run.
+The first fix always asked. Its further write shifted the runs of `SpreadTest.movedRangesJoinTheirLeadersReplicaSets` and `FullFleetTest.aSteadyFleetOfDriftingMachinesCopiesHardlyAnything`, and both then missed their bounds narrowly (3.5 against under 3.5, and 9 copies against under 8). So placement did not keep those bounds in every run, until [copies waited out a drift](../spread-or-stay.md).
 
 **Cost.** A split into one range now fails while the directory is down. It could do nothing then anyway.
 
