@@ -13,7 +13,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A hot workspace among nodes that are nearly full. With {@code -Dnodes=200 -Dseeds=100} it gives
@@ -29,7 +32,9 @@ class FullFleetTest {
   }
 
   static Stream<Arguments> seedsAndServers() {
-    return seeds().boxed().flatMap(seed -> Stream.of(arguments(seed, 1), arguments(seed, null)));
+    return seeds()
+        .boxed()
+        .flatMap(seed -> Stream.of(arguments(seed, 1), arguments(seed, 16), arguments(seed, null)));
   }
 
   @ParameterizedTest
@@ -161,9 +166,10 @@ class FullFleetTest {
     }
   }
 
-  @Test
-  void aTakerThatTurnsSlowLosesItsSlice() {
-    BusyFleet fleet = new BusyFleet(24, 1).rampUp().spread(32, 16).run(15);
+  @ParameterizedTest
+  @CsvSource({"12, 6", "24, 16"})
+  void aTakerThatTurnsSlowLosesItsSlice(int nodes, int servers) {
+    BusyFleet fleet = new BusyFleet(nodes, 1).rampUp().spread(32, servers).run(15);
     List<TestNode> crew = hotNodes(fleet);
     TestNode taker =
         fleet.cluster.nodes.stream()
@@ -189,9 +195,12 @@ class FullFleetTest {
     }
   }
 
-  @Test
-  void aSteadyFleetOfDriftingMachinesCopiesHardlyAnything() {
-    BusyFleet fleet = new BusyFleet(24, 1).withUnequalMachines().rampUp().run(20).split(32).run(60);
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(ints = 16)
+  void aSteadyFleetOfDriftingMachinesCopiesHardlyAnything(Integer servers) {
+    BusyFleet fleet = new BusyFleet(24, 1).withUnequalMachines().rampUp().run(20);
+    fleet.spread(32, servers).run(60);
     int settled = fleet.copies;
 
     assertThat(fleet.run(180).copies - settled).as("a tenth a minute for each node").isLessThan(8);
