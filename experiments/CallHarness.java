@@ -1,4 +1,5 @@
 import io.tallyhall.api.*;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.*;
 import io.tallyhall.platform.*;
 import io.tallyhall.range.leader.RangeAttempt;
@@ -45,6 +46,8 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
   static final int POLLS = Integer.getInteger("polls", 0);
   static final int SYNC_TURNS = Integer.getInteger("syncTurns", 0);
 
+  static final int SLICES = Integer.getInteger("slices", 1);
+
   static final String SHOP = "quillbyte-1a2b3c4d";
   static final long START_MS = 1_800_000_000_000L;
 
@@ -66,7 +69,7 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
   final Executor io;
   RangeAttempt[] batch;
   Node node;
-  long range;
+  final TreeMap<Position, Long> ranges = new TreeMap<>();
   long syncEndsNanos;
   Runnable synced;
   long nanos;
@@ -137,7 +140,13 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
       if (i == 2_500 && SUBJECTS > 0) node.attempt(each, each.position(), Long.MAX_VALUE, _ -> {});
       turn();
     }
-    node.attempt(new Request.FindRoutes(put.position()), put.position(), Long.MAX_VALUE, routes -> range = ((Answer.Routes) routes).routes().getFirst().range());
+    if (SLICES > 1) node.admin(new AdminRequest.Split(SHOP, SLICES, true, 0), reply -> System.err.println(reply.getClass().getSimpleName()));
+    for (int i = 0; SLICES > 1 && i < 20_000; i++) turn();
+    for (int i = 0; i < 1_000; i++) {
+      Position at = Position.of(SHOP, "k" + i);
+      node.attempt(new Request.FindRoutes(at), at, Long.MAX_VALUE, found -> ((Answer.Routes) found).routes().forEach(route -> ranges.put(route.bounds().first(), route.range())));
+      turn();
+    }
     for (int i = 1; i < WORKSPACES; i++) {
       put = new Request.PutLimit("workspace-" + i, "tokens", put.spec(), 1L << 52, null, i + 2);
       node.attempt(put, put.position(), Long.MAX_VALUE, _ -> {});
@@ -165,7 +174,7 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
     for (Stage stage : Stage.values()) {
       line += "%s %d/%d ".formatted(stage.name().toLowerCase(), cpu[stage.ordinal()] / calls, bytes[stage.ordinal()] / calls);
     }
-    return line + "| calls %d confirmed %d reads %d jobs %d retries %d".formatted(calls, statuses[Status.OK.ordinal()], node.stats().records().reads(), readJobs,
+    return line + "| ranges %d calls %d confirmed %d reads %d jobs %d retries %d".formatted(ranges.size(), calls, statuses[Status.OK.ordinal()], node.stats().records().reads(), readJobs,
         statuses[Status.BUSY.ordinal()] + statuses[Status.MOVING.ordinal()]);
   }
 
@@ -182,7 +191,7 @@ public final class CallHarness implements Clock, Workers, IntConsumer {
     answers.forEach(answer -> statuses[answer.status().ordinal()]++);
     for (int i = 0; POLLS > 0 && i < answers.size(); i++) {
       if (answers.get(i) instanceof Answer.Allowed allowed && allowed.hold() != null && random.nextInt(100) < POLLS) {
-        later.get(turn + 50).add(new Request.ConfirmHold(SHOP, answered.get(i).position(), range, allowed.hold().expiresAtMs()));
+        later.get(turn + 50).add(new Request.ConfirmHold(SHOP, answered.get(i).position(), ranges.floorEntry(answered.get(i).position()).getValue(), allowed.hold().expiresAtMs()));
       }
     }
     answered.clear();
