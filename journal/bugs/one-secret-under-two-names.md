@@ -6,7 +6,7 @@
 
 **Cause.** The caller may now choose the secret, so that it can resend the call. The directory compared only names.
 
-**Fix.** The directory's leader answers `conflict` if any token has the new one's hash. A restore still stores its backup's tokens as they are.
+**Fix.** The directory's leader answers `conflict` if any token has the new one's hash. Another model then showed the same with the secret of `admin.token`, which is now `invalid`. A restore still stores its backup's tokens as they are.
 
 **Cost.** None was found. A directory that 0.8.0 leads does not check.
 

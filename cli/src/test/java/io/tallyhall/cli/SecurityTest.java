@@ -198,6 +198,10 @@ class SecurityTest {
     admin
         .post("/v1/admin/tokens", "{'name':'twin','scopes':['read'],'token':'" + token + "'}")
         .expect(409, "conflict");
+    String admins = Files.readString(dir.resolve("ours/admin.token")).strip();
+    admin
+        .post("/v1/admin/tokens", "{'name':'twin','scopes':['read'],'token':'" + admins + "'}")
+        .expect(400, "invalid");
     try (Stream<Path> paths = Files.walk(dir.resolve("cluster"))) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {
         assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains(token))

@@ -60,6 +60,7 @@ final class TokenEndpoints {
     String secret = requireNonNullElseGet(body.optionalText("token"), StoredToken::newSecret);
     Rules.check(StoredToken.isSecret(secret), "token must be th_ and 32 random bytes in base64url");
     var token = new StoredToken(name, StoredToken.hash(secret), access);
+    Rules.check(!tokens.isOfTheCredentials(token.hash()), "token must not be the admin token");
     var terms = new TokenTerms(authorOf(call), MAX_TOKENS, StoredToken.valuePrefix(token.hash()));
     store(call, name, token.settingValue(), terms, new Made(name, secret));
   }

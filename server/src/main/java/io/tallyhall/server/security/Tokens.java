@@ -114,6 +114,11 @@ public final class Tokens {
     return token != null && forwardingHash.equals(token.hash());
   }
 
+  /** Such a secret works whatever is stored, so no revocation would end it. */
+  public boolean isOfTheCredentials(String hash) {
+    return hash.equals(adminHash) || hash.equals(forwardingHash);
+  }
+
   /** Who has shown it, for the log. */
   public String nameOf(@Nullable Shown token) {
     if (adminHash == null || token == null) {
