@@ -65,8 +65,8 @@ The argument above holds here too, so they must leave the process at its very la
 
 | Runtime | That moment | So |
 |---|---|---|
-| Python | The exit hook, or `os._exit`, which the client wraps | They are billed then. |
-| Node.js | `beforeExit`, or `exit`, in which no event loop runs | In `exit` a worker sends them while the main thread waits. Only logging them would have lost every open stream's prompt at each `await close(); process.exit()`. |
+| Python | The exit hook, or `os._exit` or a signal to itself, which the client wraps | They are billed then. |
+| Node.js | `beforeExit`, or else `exit` or a signal to itself, after which no event loop runs | In `exit` a worker sends them while the main thread waits. Only logging them would have lost every open stream's prompt at each `await close(); process.exit()`. |
 | The JVM | None. Exit hooks run side by side, none can tell whether others still run, and the halt follows the last. | From the start of the exit they go on the open hold or into a folder, where a usage can replace them. |
 
 So one case stays (`jvm-exit-keeps-an-estimate-in-an-outage`): a JVM exits, another hook lets the stream finish, and the cluster is away when the usage comes.

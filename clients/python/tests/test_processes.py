@@ -305,16 +305,27 @@ hold = (scope := tallyhall.Client({node.url!r}).stream_reservation("w", {ONE})).
     assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/report", "/v1/report"]
 
 
-@pytest.mark.parametrize("ending", ["sys.exit()", "os._exit(0)"])
+@pytest.mark.parametrize(
+    "ending",
+    ["sys.exit()", "os._exit(0)", "signal.raise_signal(15)", "os.kill(os.getpid(), 15)"],
+)
 def test_a_close_leaves_estimates_to_the_exit(node: Node, ending: str) -> None:
-    node.run(f"""
+    program = f"""
+import os, signal, sys
+{IMPORT}
+url = {node.url!r}
 client = tallyhall.Client(url)
 hold = (scope := client.stream_reservation("w", {ONE})).__enter__()
 hold.estimate({{"tokens": 7}})
 client.close()
+signal.signal(signal.SIGINT, lambda *_: None)
+signal.raise_signal(signal.SIGINT)
+hold.estimate({{"tokens": 6}})
 {ending}
-""")
-    assert node.bills == [{"tokens": 0}, {"tokens": 7}]
+"""
+    code = subprocess.run([sys.executable, "-c", program], timeout=60).returncode
+    assert code == (-15 if "15" in ending else 0)
+    assert node.bills == [{"tokens": 0}, {"tokens": 6}]
 
 
 def test_a_usage_after_the_exit_hook_bills_no_token_twice(node: Node) -> None:

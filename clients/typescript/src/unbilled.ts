@@ -6,6 +6,12 @@ import type { Details } from "./scope-log.js";
 
 const EXIT_WAIT_MS = 10_000;
 const PAUSE_MS = 5;
+const ENDING_SIGNALS = new Map<string | number, string>([
+  [1, "SIGHUP"],
+  [2, "SIGINT"],
+  [3, "SIGQUIT"],
+  [15, "SIGTERM"],
+]);
 /** Bundlers for browsers and edge runtimes replace or refuse a bare `process`. */
 const node = globalThis.process;
 
@@ -101,16 +107,37 @@ if (node?.versions?.node) {
       void scope.settleAtExit();
     }
   });
-  node.once("exit", () => {
-    billEstimates();
-    for (const scope of unsettled) {
-      scope.giveUp("the process exited before this work was billed");
+  node.once("exit", beforeTheEnd);
+}
+
+function beforeTheEnd(): void {
+  billEstimates();
+  for (const scope of unsettled) {
+    scope.giveUp("the process exited before this work was billed");
+  }
+  for (const { bill } of unstored.values()) {
+    logUnbilled("gave up on", bill, "the process exited before the spool had it");
+  }
+  if (isLogBehind() && queuedLines.length > 0) {
+    writeQueuedLines();
+  }
+}
+
+let watchesOwnSignals = false;
+
+/** Frameworks shut down at a signal, and then send it again to die of it, with no `exit` event. */
+export function watchOwnSignals(): void {
+  if (watchesOwnSignals || !node?.versions?.node) {
+    return;
+  }
+  watchesOwnSignals = true;
+  const kill = node.kill.bind(node);
+  node.kill = (pid, signal = "SIGTERM") => {
+    const name = ENDING_SIGNALS.get(signal) ?? `${signal}`;
+    const ends = [...ENDING_SIGNALS.values()].includes(name) && node.listenerCount(name) === 0;
+    if (pid === node.pid && ends) {
+      beforeTheEnd();
     }
-    for (const { bill } of unstored.values()) {
-      logUnbilled("gave up on", bill, "the process exited before the spool had it");
-    }
-    if (isLogBehind() && queuedLines.length > 0) {
-      writeQueuedLines();
-    }
-  });
+    return kill(pid, signal);
+  };
 }

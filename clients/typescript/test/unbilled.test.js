@@ -105,7 +105,12 @@ test("an exit names the work that was counted after closing", async () => {
   assert.ok(String(stderr).includes(startOfLogged(bill)), String(stderr));
 });
 
-test("a close leaves estimates to the exit, which bills them", async (t) => {
+for (const ending of ["exit()", "kill(process.pid)"]) {
+  test(`a close leaves estimates to process.${ending}, which bills them`, (t) =>
+    billsEstimatesAt(ending, t));
+}
+
+async function billsEstimatesAt(ending, t) {
   const reports = [];
   const node = createServer(async (request, response) => {
     const body = JSON.parse(await text(request));
@@ -123,13 +128,14 @@ test("a close leaves estimates to the exit, which bills them", async (t) => {
     await client.withStreamReservation("w", { tokens: 9 }, {}, async (hold) => {
       hold.estimate({ tokens: 7 });
       await client.close();
-      process.exit();
+      process.${ending};
+      await new Promise((resolve) => setTimeout(resolve, 60_000));
     });`;
   const child = spawn(process.execPath, ["--input-type=module", "-e", program]);
   assert.equal(await text(child.stderr), "");
   assert.deepEqual(reports.at(-1), [7, true]);
   assert.ok(reports.slice(0, -1).every(([tokens]) => tokens === 0));
-});
+}
 
 test("the work of a worker thread is reported before the thread is ended", () => {
   const work = `

@@ -3,6 +3,7 @@
 import atexit
 import functools
 import os
+import signal
 import sys
 import threading
 import time
@@ -13,6 +14,9 @@ from tallyhall._runner import Runner
 from tallyhall._scope import LOG, Scope, unsettled
 
 GRACE_SECONDS = 2.0
+_ENDING_SIGNALS = {
+    it for it in signal.Signals if it.name in ("SIGTERM", "SIGINT", "SIGHUP", "SIGQUIT")
+}
 # The processes that have made their last bills: this one or none, or a parent.
 _sealed: set[int] = set()
 
@@ -71,6 +75,38 @@ def watch_estimates(scopes: list[Scope]) -> None:
     """After a close, which leaves them to the exit."""
     if any(scope.tally.estimated() != scope.tally.totals for scope in scopes):
         _watch_abrupt_exit()
+        _watch_own_signals()
+
+
+@functools.cache
+def _watch_own_signals() -> None:
+    """Servers such as uvicorn shut down at a signal, and then raise it again to die of it."""
+    raise_signal, kill = signal.raise_signal, os.kill
+
+    def settle_before(number: int) -> None:
+        if number in _ENDING_SIGNALS and signal.getsignal(number) == signal.SIG_DFL:
+            _bill_what_is_left()
+
+    @functools.wraps(raise_signal)
+    def settle_and_raise(number: int, /) -> None:
+        try:
+            settle_before(number)
+        finally:
+            raise_signal(number)
+
+    @functools.wraps(kill)
+    def settle_and_kill(pid: int, number: int, /) -> None:
+        try:
+            if pid == os.getpid():
+                settle_before(number)
+        finally:
+            kill(pid, number)
+
+    signal.raise_signal, os.kill = settle_and_raise, settle_and_kill
+
+
+def _bill_what_is_left() -> None:
+    _bill_for_good([it for it in own_scopes() if it.tally.has_ended or it.outlasts_client])
 
 
 @functools.cache
@@ -84,7 +120,7 @@ def _watch_abrupt_exit() -> None:
     @functools.wraps(exit_now)
     def settle_and_exit(status: int) -> NoReturn:
         try:
-            _bill_for_good([it for it in own_scopes() if it.tally.has_ended or it.outlasts_client])
+            _bill_what_is_left()
         finally:
             exit_now(status)
 
