@@ -8,6 +8,6 @@
 
 **Fix.** A scope without a spool [reserves a new hold under its record key](../model-of-a-scope.md#after-a-release), and reports there. If a restore has lost that hold, the bill asks the first one again, which may be back.
 
-**Cost.** Such work is a commit of the record key and no longer a record, and counts in the period in which the release was noticed. In a suspended workspace the denial uses up the record key, and the work is recorded under several others.
+**Cost.** Such work is a commit of the record key and no longer a record, and counts in the period in which the release was noticed. In a suspended workspace the denial uses up the record key, and the work is recorded under several others (`released-work-of-a-suspended-workspace-is-spread.py`). Only a hold takes growing totals under one key, so there the choice was between that and losing the work at a kill.
 
 **Tests.** Five rows of `scopes.csv`, `test_work_that_goes_on_after_a_release_is_safe_before_it_ends`, and `kill-after-a-release-loses-the-stream.py`.
