@@ -7,6 +7,7 @@
 **Cause.** The follower could not tell a row from after the backup from one whose record was damaged.
 
 **Fix.** Before it sets rows aside, it looks each one's key up with the row's time. A range that has lost keys of that time and place says so, and the row stays. It says so too if it has the key's decision and the row is later, as a refund's is.
+At first the row's time went as `first_sent_at` unchanged, so a caller whose clock was ahead could get `too_old` for an intact key. It is now moved on by centuries, which marks the question and needs no new field.
 
 Keeping every row from before the backup would be simpler, but would keep a hold's commit that the restore undid, since that row has the time of its reserve. Giving the lost spans with each page would need a new field, a table, and the same look-ups for those holds.
 

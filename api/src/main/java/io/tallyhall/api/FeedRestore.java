@@ -14,10 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record FeedRestore(String id, Instant finishedAt, Instant keptSince) {
   /**
-   * How a look-up is refused whose {@code first_sent_at} is the time of a row that still counts.
+   * A look-up whose {@code first_sent_at} is this much later than a row's time asks whether that
+   * row still counts. It is centuries, so that no caller's own look-up can be taken for one.
    */
+  public static final long ROW_QUESTION_MS = 1L << 43;
+
+  /** How that look-up is refused if the row does count. */
   public static final String COUNTED_WITHOUT_ITS_KEY =
-      "a restore lost keys here from the time of first_sent_at, and usage still has their work";
+      "a restore lost keys here from the time of that row, and usage still has their work";
 
   private static final String MESSAGE =
       "this cursor is from before the restore %s of %s, which has the rows since %s; read again without it, and skip the ids that you have";

@@ -25,7 +25,10 @@ record CountedRows(Api api) {
           .put("key", row.path("key").asText())
           .put(
               "first_sent_at",
-              OffsetDateTime.parse(row.path("decided_at").asText()).toInstant().toString());
+              OffsetDateTime.parse(row.path("decided_at").asText())
+                  .toInstant()
+                  .plusMillis(FeedRestore.ROW_QUESTION_MS)
+                  .toString());
     }
     JsonNode answers = api.read("/v1/batch", batch).path("answers");
     ArrayNode counted = Api.JSON.createArrayNode();

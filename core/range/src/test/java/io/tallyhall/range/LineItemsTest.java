@@ -296,12 +296,16 @@ class LineItemsTest {
     rig.ask(Request.Decide.commit(SHOP, "open", tokens(5)));
     rows.addAll(follow());
     restored.skipTo(rig.millis());
+    Request ofAFastClock = Request.Decide.lookup(SHOP, "refunded").firstSentAt(Rig.START_MS + 900);
+    assertThat(restored.ask(ofAFastClock).status()).isEqualTo(Status.FOUND);
 
     assertThat(rows)
         .hasSize(5)
         .filteredOn(
             row ->
-                restored.ask(Request.Decide.lookup(SHOP, row.key()).firstSentAt(row.decidedAtMs()))
+                restored.ask(
+                            Request.Decide.lookup(SHOP, row.key())
+                                .firstSentAt(row.decidedAtMs() + FeedRestore.ROW_QUESTION_MS))
                         instanceof Answer.Refused refused
                     && refused.message().equals(FeedRestore.COUNTED_WITHOUT_ITS_KEY))
         .extracting(FeedRow::key, FeedRow::type)
