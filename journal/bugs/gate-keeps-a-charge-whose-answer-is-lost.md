@@ -20,6 +20,8 @@ Go's HTTP client repeats a call whose connection breaks, so two nodes may have o
 
 Traefik logs requests that never reached these settings, with their users' own headers. So a line counts only with a header of the response that the settings add once they have overwritten the request's.
 
-**Cost.** Behind Traefik each request makes one more call, which a node answers without the cluster. Its time was not measured. A request whose connection to the node breaks after the charge gets 504. If the first call is in doubt as well and the copy is decided first, that request is served and refunded. The settings for Envoy have still not run in Envoy.
+A model that tested the fix found that a denied user's hang-up became a rejected line (`denied-user-who-hangs-up-fails-bill-log.py`). A withdrawal that finds nothing billed is now done.
+
+**Cost.** Behind Traefik each request makes one more call, which a node answers without the cluster. Its time was not measured. A request whose connection to the node breaks after the charge gets 504. If the first call is in doubt as well and the copy is decided first, that request is served and refunded (`traefik-serves-a-request-that-its-first-call-refunds.py`). Leaving such a charge to the log would end that, but would keep it billed if the proxy was killed, which is worse. The settings for Envoy have still not run in Envoy.
 
 **Tests.** `GateTest.anAttemptIsRefundedIfItsProxyHasLeftOrItIsACopy`, `LogFollowerTest.aWithdrawalClosesAnUnusedKeyAndRefundsAnother`, `testing/gateways` with the real Traefik, and `traefik-bills-a-charge-whose-answer-is-lost.py`.

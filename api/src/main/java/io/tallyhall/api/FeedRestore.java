@@ -28,6 +28,11 @@ public record FeedRestore(String id, Instant finishedAt, Instant keptSince) {
   private static final Pattern PARSER =
       Pattern.compile(MESSAGE.formatted("(\\w+)", "(\\S+)", "(\\S+)"));
 
+  /** The time of the row that the call asks after; 0 or less if it is no such question. */
+  public static long rowAskedAfterBy(Request.Decide call) {
+    return call.op() == Op.LOOKUP ? call.firstSentAtMs() - ROW_QUESTION_MS : 0;
+  }
+
   public String toMessage() {
     return MESSAGE.formatted(id, finishedAt, keptSince);
   }

@@ -114,7 +114,7 @@ final class BatchAttempt {
   private void note(WaitingLine line, JsonNode answer) {
     String status = answer.path("status").asText();
     String why = status + ": " + answer.path("message").asText();
-    if (DONE.contains(status)) {
+    if (DONE.contains(status) || (line.endsAWithdrawal() && status.equals("conflict"))) {
       done++;
     } else if (WaitingLine.isWithdrawal(line.request()) && CHARGED.contains(status)) {
       left.add(line.asRefund());

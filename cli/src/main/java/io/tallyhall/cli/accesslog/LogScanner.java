@@ -256,7 +256,8 @@ final class LogScanner {
           if (request != null) {
             boolean isReadAgain = call.timeMs() <= state.readAgainThroughMs();
             waiting.add(
-                new WaitingLine(file.toString(), line.start(), line.text(), request, isReadAgain));
+                new WaitingLine(
+                    file.toString(), line.start(), line.text(), request, isReadAgain, false));
           }
         }
       } catch (InvalidRequestException e) {

@@ -17,7 +17,8 @@ record WaitingLine(
     @JsonProperty(required = true) long offset,
     @JsonProperty(required = true) String line,
     @JsonProperty(required = true) ObjectNode request,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isReadAgain) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isReadAgain,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean endsAWithdrawal) {
   private static final String FIRST_SENT_AT = "first_sent_at";
 
   /** Keeps an earlier date. A key can be refunded only once, so a refund needs none. */
@@ -31,15 +32,16 @@ record WaitingLine(
     return request.path("op").asText().equals("release");
   }
 
-  /** For a withdrawal whose key was charged. */
+  /** For a withdrawal whose key was used, which may have been for a denial. */
   WaitingLine asRefund() {
-    return new WaitingLine(file, offset, line, undatedRequest().put("op", "refund"), isReadAgain);
+    return new WaitingLine(
+        file, offset, line, undatedRequest().put("op", "refund"), isReadAgain, true);
   }
 
   WaitingLine sentAt(Instant now) {
     ObjectNode dated = request.deepCopy();
     date(dated, now);
-    return new WaitingLine(file, offset, line, dated, isReadAgain);
+    return new WaitingLine(file, offset, line, dated, isReadAgain, endsAWithdrawal);
   }
 
   boolean isDatedAfter(Instant time) {

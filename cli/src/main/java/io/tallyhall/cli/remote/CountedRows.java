@@ -6,11 +6,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.FeedRestore;
 import java.io.IOException;
 import java.time.OffsetDateTime;
+import java.util.Set;
 
 /** Asks a restored cluster which of the rows that it lacks are in its usage all the same. */
 record CountedRows(Api api) {
   /** As many as a batch takes. */
   static final int MOST_ROWS = 1_000;
+
+  private static final Set<String> ANSWERS = Set.of("found", "not_found", "too_old", "no_limit");
 
   /** Takes and gives a JSON array of rows. */
   String among(String jsonRows) throws IOException {
@@ -34,7 +37,7 @@ record CountedRows(Api api) {
     ArrayNode counted = Api.JSON.createArrayNode();
     for (int i = 0; i < rows.size(); i++) {
       JsonNode answer = answers.path(i);
-      if (answer.isMissingNode() || answer.has("retry_after_ms")) {
+      if (!ANSWERS.contains(answer.path("status").asText())) {
         throw new IOException("a look-up of a row's key was answered " + answer);
       } else if (answer.path("message").asText().equals(FeedRestore.COUNTED_WITHOUT_ITS_KEY)) {
         counted.add(rows.get(i));

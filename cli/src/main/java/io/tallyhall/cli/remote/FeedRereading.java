@@ -53,8 +53,15 @@ final class FeedRereading {
             = (?, old.decided_at, old.id, old.amounts))
       """;
 
+  /** A log of work may have brought a lost row back under another time, and so another id. */
   private static final String LIST_MISSING =
-      "select to_json(old) from tallyhall.line_items as old where " + IS_MISSING;
+      """
+      select to_json(old) from tallyhall.line_items as old where %s and not exists (
+        select from tallyhall.reread_items as kept
+        where (kept.followers, kept.workspace, kept.key, kept.type)
+          = (?, old.workspace, old.key, old.type))
+      """
+          .formatted(IS_MISSING);
 
   private static final String SET_ASIDE =
       """
@@ -169,6 +176,7 @@ final class FeedRereading {
           span.get(0),
           span.get(1),
           workspace,
+          followers,
           followers);
       database.run(SET_ASIDE, span.get(0), span.get(1), workspace, followers, span.get(1));
       database.run(REPLACE, followers);

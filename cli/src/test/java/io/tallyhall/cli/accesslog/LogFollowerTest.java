@@ -592,6 +592,14 @@ class LogFollowerTest {
   }
 
   @Test
+  void theWithdrawalOfADenialIsNoRejection() throws Exception {
+    statusOf = call -> call.path("op").asText().equals("release") ? "mismatch" : "conflict";
+    append(log, "{'time':1700000000,'workspace':'w','withdraw':'a'}\n".replace('\'', '"'));
+
+    assertThat(catchUp()).isEqualTo(new LogFollower.Totals(1, 0, true));
+  }
+
+  @Test
   void aRepeatedIdDodgesNoBillAndARepeatedLineMakesNone() throws Exception {
     String first = line("same", "1800000000.001", "acme");
     append(log, first + line("same", "1800000000.002", "acme") + first);

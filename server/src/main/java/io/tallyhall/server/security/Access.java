@@ -1,6 +1,7 @@
 package io.tallyhall.server.security;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.FeedRestore;
 import io.tallyhall.api.ListMembers;
 import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.Op;
@@ -56,6 +57,8 @@ public sealed interface Access {
       return switch (request) {
         case Request.Decide refund when refund.op() == Op.REFUND ->
             refuse(BILLING, refund.workspace());
+        case Request.Decide question when FeedRestore.rowAskedAfterBy(question) > 0 ->
+            refuse(READ_OR_BILLING, question.workspace());
         case Request.Decide decide ->
             refuse(
                 decide.op() == Op.CHECK || decide.op() == Op.LOOKUP ? DECIDE_OR_READ : DECIDE,
