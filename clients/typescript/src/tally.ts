@@ -137,9 +137,9 @@ export class Tally {
     return this.#estimates !== undefined && this.#canTakeBack();
   }
 
-  /** After a release. False unless reported work goes on, which another hold should take. */
+  /** After a release. False unless counted work goes on, which another hold should take. */
   startAnew(): boolean {
-    if (this.hasEnded || this.#hasBegunBill || sumOf(this.sent) === 0) {
+    if (this.hasEnded || this.#hasBegunBill || !this.counts) {
       return false;
     }
     [this.sent, this.#stored, this.#holdHasEnded] = [mapAmounts(this.sent, () => 0), {}, false];

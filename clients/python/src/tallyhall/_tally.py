@@ -121,8 +121,8 @@ class Tally:
         return self._has_estimated and self._can_take_back()
 
     def start_anew(self) -> bool:
-        """After a release. False unless reported work goes on, which another hold should take."""
-        if self.has_ended or self._has_begun_bill or not any(self.sent.values()):
+        """After a release. False unless counted work goes on, which another hold should take."""
+        if self.has_ended or self._has_begun_bill or not self.counts:
             return False
         self.sent = self._stored = dict.fromkeys(self.totals, 0)
         self._hold_has_ended = False

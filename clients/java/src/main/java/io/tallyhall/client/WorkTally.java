@@ -109,9 +109,9 @@ final class WorkTally {
     isPledged = mayGetUsage();
   }
 
-  /** After a release. False unless reported work goes on, which another hold should take. */
+  /** After a release. False unless counted work goes on, which another hold should take. */
   synchronized boolean startAnew() {
-    if (!adopted.isEmpty() || sent.isZero()) {
+    if (!adopted.isEmpty() || !counts) {
       return false;
     }
     sent = Amounts.NONE;
