@@ -76,11 +76,16 @@ A usage can also come after Python's exit hook, from a later hook or a daemon th
 
 ## After a release
 
+A released scope's work is recorded at its end, so a kill loses it (`kill-after-a-release-loses-the-stream`). A fix was built in all three clients, and undone.
+
 | Option | Verdict |
 |---|---|
-| Record the work as it comes | Three lines, but it spreads the work over a key for each 0.7 s, so the record key would no longer refund it. It serves where the next is refused. |
+| Record the work as it comes | It spreads the work over a key for each 0.7 s, so the record key would no longer refund it. |
 | A second hold beside the record, released at the end | If that release is lost, the work is billed twice. |
-| **A new hold under the record key** | Chosen. It reserves nothing, so only a suspension denies it, and then grows with the work. The scope goes on as before, under another key. |
+| A new hold under the record key, which grows with the work | Built, and it billed 147 of 150 tokens after a kill. Where a suspension denied it, the work was recorded as it came. |
+
+A model that tested the last found that others rely on the record key being one record with all the work. A restore whose log named only the scope's key billed 500 for 300, and 600 in a suspended workspace. An application that records a killed scope's work under that key, as the example gateway does, got `mismatch`.
+An overcharge is worse than this loss. A fix must first teach the restore and those applications a second form of the record key.
 
 ## Other choices
 

@@ -188,30 +188,6 @@ def test_work_whose_hold_was_released_is_recorded(
     assert (found["committed"], cluster.figures(workspace)) == ({"tokens": 2}, (2, 0))
 
 
-@pytest.mark.parametrize("is_suspended", [False, True])
-def test_work_that_goes_on_after_a_release_is_safe_before_it_ends(
-    client: Driver, cluster: Cluster, workspace: str, gate: Gate, is_suspended: bool
-) -> None:
-    def look_up(key: str) -> Any:
-        return cluster.post("/v1/lookup", workspace=workspace, key=key)
-
-    # The next extension finds the release.
-    gate.start(client, workspace, ["use", "wait", "use"], ttl_ms=9_000)
-    eventually(lambda: look_up("clé").get("reported") == {"tokens": 1})
-    cluster.ask("PUT", f"/v1/workspaces/{workspace}", {"suspended": is_suspended})
-    cluster.post("/v1/release", workspace=workspace, key="clé")
-    eventually(
-        lambda: (
-            look_up(RECORD_KEY).get("reported") == {"tokens": 1}
-            or cluster.figures(workspace) == (1, 0)
-        )
-    )
-    gate.open()
-    assert client.receive()["status"] == "returned"
-    assert cluster.figures(workspace) == (2, 0)
-    assert is_suspended or look_up(RECORD_KEY)["billed"] == {"tokens": 2}
-
-
 @pytest.mark.parametrize("steps", [["use"], ["use", "request"]], ids=" ".join)
 def test_late_work_is_recorded_on_the_meters_that_still_have_a_limit(
     client: Driver, cluster: Cluster, workspace: str, gate: Gate, steps: list[str]

@@ -36,7 +36,7 @@ class Node(httpx.MockTransport):
         # Each by what a resend repeats.
         self.calls: dict[object, str] = {}
         self.bills: dict[object, str] = {}
-        self.host_in_use = self.silent_host = self.first_key = ""
+        self.host_in_use = self.silent_host = ""
         self.taken_in_silence, self.awake = threading.Semaphore(0), threading.Event()
 
     def _respond(self, request: httpx.Request) -> httpx.Response:
@@ -58,9 +58,6 @@ class Node(httpx.MockTransport):
             kind = "final" if call.get("final") else "running"
         name = f"{kind} {tokens}"
         said = self.answers.get("finish" if "finish_only" in call else kind, "ok")
-        self.first_key = self.first_key or call["key"]
-        is_first = call["key"] == self.first_key
-        said = self.answers.get(f"first {kind}", said) if is_first else said
         identity = name, call["key"], call["first_sent_at"]
         if said == "suspends":
             if not self.suspending and identity not in self.calls:
@@ -71,8 +68,6 @@ class Node(httpx.MockTransport):
             meter = {"meter": "tokens"} if said == "no_limit" else {}
             return ANSWERS.get(said) or refusal(said) | meter
         if kind == "reserve":
-            if not is_first:
-                return ALLOWED
             self.owners.append(call["owner"])
             allowed = ALLOWED | {"replayed": len(self.owners) > 1}
             return allowed if call["owner"] == self.owners[0] else refusal("conflict")
@@ -144,13 +139,13 @@ class Steps:
                     self._crowd.enter_context(client.reservation("crowd", NINE, ttl=600))
             case ["pass", seconds]:
                 self.node.passed += int(seconds)
-            case ["node", *kind, answer]:
-                self.node.answers[" ".join(kind)] = answer
-            case ["await", call, tokens]:
-                if self._is_droppable and call in ("final", "record"):
+            case ["node", kind, answer]:
+                self.node.answers[kind] = answer
+            case ["await", kind, tokens]:
+                if self._is_droppable and kind in ("final", "record"):
                     scope_of_hold = self._hold._scope
                     background().start(scope_of_hold._resend(), scope_of_hold.send)
-                self._awaited.append(name := f"{call} {tokens}")
+                self._awaited.append(name := f"{kind} {tokens}")
                 until(lambda: [*self.node.calls.values()].count(name) >= self._awaited.count(name))
             case ["settled"]:
                 until(lambda: self._hold.settlement)

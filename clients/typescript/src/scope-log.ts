@@ -1,4 +1,3 @@
-import { mapAmounts } from "./amounts.js";
 import type { Amounts, Decision, Extension } from "./answers.js";
 import type { RecordOptions } from "./options.js";
 import { isBilled, isUndecided } from "./replies.js";
@@ -28,18 +27,14 @@ export function billedBy(answer: Settled): Amounts {
 export class ScopeLog {
   admittedAt = new Date(0);
   expiresAt = new Date(0);
-  lines = new Map<string, { op: string; amounts: Amounts; decided_at: Date }>();
-  /** Where the work is reported. It changes if somebody releases the hold. */
-  holdKey: string;
+  lines = new Map<string, { amounts: Amounts; decided_at: Date }>();
 
   constructor(
     readonly workspace: string,
     readonly key: string,
     readonly reserved: Amounts,
     readonly details: Details,
-  ) {
-    this.holdKey = key;
-  }
+  ) {}
 
   /** Answers may come in any order. */
   heard({ op, body }: Call, answer: Decision | Extension | Settled): void {
@@ -51,8 +46,9 @@ export class ScopeLog {
     }
     const isRelease = op === "release" && (isBilled(answer) || isUndecided(answer));
     const standsIn = op === "record" && `${body?.key}`.startsWith(RECORD_PREFIX);
-    if (isRelease || (standsIn && isBilled(answer))) {
-      this.#noteRelease();
+    if (isRelease || (standsIn && isBilled(answer) && !this.lines.has(""))) {
+      // The hold is gone, and its reports billed nothing.
+      this.lines = new Map([["", this.#line("release", this.key, this.reserved)]]);
     }
     if (answer.status === "reported" || answer.status === "committed") {
       const line = this.#line(op, `${body?.key}`, billedBy(answer), answer.decided_at);
@@ -71,26 +67,6 @@ export class ScopeLog {
         }
         this.lines.set(place, { ...old, ...line, ...ending });
       }
-    }
-  }
-
-  moveTo(key: string): void {
-    this.#noteRelease();
-    this.holdKey = key;
-  }
-
-  moveBack(): void {
-    this.holdKey = this.key;
-    this.lines.clear();
-  }
-
-  /** The hold is gone, and its reports billed nothing. */
-  #noteRelease(): void {
-    const key = this.holdKey;
-    if (!this.lines.has(`release ${key}`)) {
-      const held = key === this.key ? this.reserved : mapAmounts(this.reserved, () => 0);
-      this.lines = new Map([...this.lines].filter(([, { op }]) => op === "release"));
-      this.lines.set(`release ${key}`, this.#line("release", key, held));
     }
   }
 

@@ -1,4 +1,4 @@
-import { amountOf, beyond, checkedAmounts, exceeds, highest, mapAmounts } from "./amounts.js";
+import { amountOf, beyond, checkedAmounts, exceeds, highest } from "./amounts.js";
 import type { Amounts, Check, Decision, Extension, Rejected, Usage } from "./answers.js";
 import { Calls } from "./calls.js";
 import { refusalBehind } from "./doubt.js";
@@ -68,8 +68,6 @@ export class Scope implements Reservation {
   #recordKey?: string;
   #isAbandoned = false;
   #outlastsClient = false;
-  /** The reserve of the hold that stands in for a released one, until it is decided. */
-  #standIn?: ReserveOptions;
   readonly #log: ScopeLog;
   readonly #tally: Tally;
   readonly #options: ReserveOptions;
@@ -143,7 +141,7 @@ export class Scope implements Reservation {
   /** Whether a closed client has left estimates, which one final report can bill. */
   get leavesEstimates(): boolean {
     const tally = this.#tally;
-    const isPlain = !this.unchecked && !this.#standIn && !exceeds(tally.sent, tally.estimated());
+    const isPlain = !this.unchecked && !exceeds(tally.sent, tally.estimated());
     return (
       this.#outlastsClient &&
       tally.mayGetUsage() &&
@@ -268,9 +266,9 @@ export class Scope implements Reservation {
   }
 
   async #askForRoom(hold: Amounts, withinMs: number): Promise<Settled | Check> {
-    const [{ workspace, holdKey, details }, totals] = [this.#log, this.#tally.beginReport()];
+    const [{ workspace, details }, totals] = [this.#log, this.#tally.beginReport()];
     const calls = this.#calls(withinMs);
-    const answer = await calls.report(workspace, holdKey, totals, { ttlMs: this.#ttlMs, hold });
+    const answer = await calls.report(workspace, this.key, totals, { ttlMs: this.#ttlMs, hold });
     if (answer.status !== "reported" || answer.hold === "open" || this.#tally.hasEnded) {
       return answer;
     }
@@ -638,38 +636,14 @@ export class Scope implements Reservation {
       this.#owesExtension = false;
       answer = await ask();
     }
-    const nextKey = wasReleased(answer) && (await recordKey(`${answer.key}`));
     if (this.#askedAt === now) {
       this.#askedAt = undefined;
-      if (nextKey && answer.key === this.#log.holdKey && this.#movesTo(nextKey)) {
-        await this.#reportOrExtend(this.#tally.forReport(), now);
-      } else if (!isUndecided(answer) && !this.#tally.hasNoHold) {
+      if (!isUndecided(answer)) {
         const hasEnded = answer.status === "expired" || answer.status === "conflict";
         this.#reported = totals;
         this.#extendAt = hasEnded ? Number.POSITIVE_INFINITY : now + this.#ttlMs / 3;
       }
     }
-  }
-
-  /** After a release, a hold of nothing under the record key keeps the work safe. */
-  #movesTo(key: string): boolean {
-    if (this.#fallback || !this.#tally.startAnew()) {
-      return false;
-    }
-    this.#log.moveTo(key);
-    this.#standIn = { ...this.#log.details, key, ttlMs: this.#ttlMs, firstSentAt: new Date() };
-    this.#reported = this.#tally.sent;
-    return true;
-  }
-
-  async #openStandIn(options: ReserveOptions, withinMs = GROWTH_MS): Promise<Decision> {
-    const nothing = mapAmounts(this.#log.reserved, () => 0);
-    const first = await this.#calls(withinMs).reserve(this.#log.workspace, nothing, options);
-    const answer = (refusalBehind(first) ?? first) as Decision;
-    if (!isUndecided(answer) && this.#standIn === options) {
-      [this.#standIn, this.#tally.hasNoHold] = [undefined, !answer.allowed];
-    }
-    return answer;
   }
 
   /** It waits for one timeout, and then leaves the bill to the background. */
@@ -682,12 +656,6 @@ export class Scope implements Reservation {
   /** Every call of the scope passes here. None takes longer than `withinMs`. */
   #calls(withinMs?: number, isWanted?: () => boolean): Calls {
     const ask = async (call: Call): Promise<AnyAnswer> => {
-      const standIn =
-        call.op !== "reserve" && call.body?.key === this.#standIn?.key && this.#standIn;
-      const opened = standIn && (await this.#openStandIn(standIn, withinMs));
-      if (opened && isUndecided(opened)) {
-        return opened;
-      }
       const askedAt = Date.now();
       const first = await (withinMs && !isWanted
         ? this.resender.sendWithin(call, withinMs)
@@ -695,9 +663,6 @@ export class Scope implements Reservation {
       // Only the reserve admits work, so an unseen copy of a later call hides nothing.
       const answer =
         call.op === "reserve" && !followingUp.has(this) ? first : (first.cause ?? first);
-      if (call.op !== "record" && call.body?.key !== this.#log.holdKey) {
-        return answer;
-      }
       this.#log.heard(call, answer as Decision);
       this.#tally.heard(answer as Decision, askedAt);
       if (this.#spooled && this.#tally.isSafe(this.#spooled)) {
@@ -711,13 +676,12 @@ export class Scope implements Reservation {
   }
 
   #extend(calls = this.#calls()): Promise<Extension> {
-    return calls.extend(this.#log.workspace, this.#log.holdKey, this.#ttlMs);
+    return calls.extend(this.#log.workspace, this.key, this.#ttlMs);
   }
 
-  /** A stand-in grows with the work, so that usage shows it and nobody spends its room. */
   #report(totals: Amounts, calls: Calls): Promise<Settled> {
-    const options = { ttlMs: this.#ttlMs, ...(this.#log.holdKey !== this.key && { hold: totals }) };
-    return calls.report(this.#log.workspace, this.#log.holdKey, totals, options);
+    const options = { ttlMs: this.#ttlMs };
+    return calls.report(this.#log.workspace, this.key, totals, options);
   }
 
   async #send(
@@ -748,15 +712,11 @@ export class Scope implements Reservation {
   async #makeBill(): Promise<[Amounts, Settled]> {
     const [totals, bill] = this.#tally.beginBill();
     const answer = await this.#send(bill);
-    const { holdKey } = this.#log;
-    const isOfHold = answer.key === holdKey;
-    if (answer.status === "not_found" && isOfHold && holdKey !== this.key && !this.delayed) {
-      // A restore that lacks the stand-in may have brought the first hold back, with its reports.
-      this.#log.moveBack();
-      return this.#makeBill();
-    }
-    if ((answer.status === "not_found" || answer.status === "conflict") && isOfHold) {
-      const firstKey = await recordKey(holdKey);
+    if (
+      (answer.status === "not_found" || answer.status === "conflict") &&
+      answer.key === this.key
+    ) {
+      const firstKey = await recordKey(this.key);
       // A restored cluster may lack the hold. But a try that timed out may be in its backup.
       this.#isGone ||= answer.hold ? wasReleased(answer) : !this.delayed;
       if (this.#isGone && !this.#tally.releases && this.#tally.isDue(totals)) {

@@ -35,8 +35,6 @@ export class Tally {
   takesBack = false;
   /** How often estimates have gone into a bill. */
   adoptions = 0;
-  /** Whether the hold was released, and no other could take its place. */
-  hasNoHold = false;
   /** The totals that have been billed or given up on. None while an open hold needs its bill. */
   covered?: Amounts;
   counts = false;
@@ -57,7 +55,6 @@ export class Tally {
   #leastOfCalls: Amounts = {};
   #adopted?: Amounts;
   #holdHasEnded = false;
-  #hasBegunBill = false;
 
   constructor(
     private readonly log: ScopeLog,
@@ -137,15 +134,6 @@ export class Tally {
     return this.#estimates !== undefined && this.#canTakeBack();
   }
 
-  /** After a release. False unless counted work goes on, which another hold should take. */
-  startAnew(): boolean {
-    if (this.hasEnded || this.#hasBegunBill || !this.counts) {
-      return false;
-    }
-    [this.sent, this.#stored, this.#holdHasEnded] = [mapAmounts(this.sent, () => 0), {}, false];
-    return true;
-  }
-
   #canTakeBack(): boolean {
     return !this.covered && !this.hasEnded && !this.#holdHasEnded;
   }
@@ -200,7 +188,7 @@ export class Tally {
 
   /** Whether new work needs a bill, since a running report could not keep it safe. */
   billsAtOnce(): boolean {
-    return this.hasNoHold || Boolean(this.#nextRecordKey || this.#pinned) || this.#keyIsOld();
+    return Boolean(this.#nextRecordKey || this.#pinned) || this.#keyIsOld();
   }
 
   /** Those of the next bill. It leaves an old key, unless a report on that is in doubt. */
@@ -228,7 +216,6 @@ export class Tally {
   }
 
   beginBill(): [Amounts, Bill] {
-    this.#hasBegunBill = true;
     const totals = this.nextTotals();
     if (this.#nextRecordKey) {
       return this.beginRecord(totals, this.#nextRecordKey);
@@ -244,7 +231,7 @@ export class Tally {
   }
 
   bill(totals: Amounts): Bill {
-    const { workspace, holdKey: key, expiresAt, details } = this.log;
+    const { workspace, key, expiresAt, details } = this.log;
     // After a long suspension, the key may have been billed at its expiry and forgotten.
     const isStale = this.counts && !this.#nextRecordKey && Date.now() - +expiresAt > 3_600_000;
     this.#firstSentAt ??= new Date(isStale ? expiresAt : Date.now()).toISOString();
@@ -271,7 +258,7 @@ export class Tally {
   conclude(totals: Amounts, answer: Settled): Bill | undefined {
     let bill = this.bill(totals);
     const rest = beyond(bill.amounts, billedBy(answer));
-    if (isBilled(answer) && answer.key !== this.log.holdKey) {
+    if (isBilled(answer) && answer.key !== this.log.key) {
       const amounts = Object.fromEntries(Object.entries(rest).filter(([, n]) => n > 0));
       bill = { ...bill, call: "record", key: crypto.randomUUID(), amounts };
     }

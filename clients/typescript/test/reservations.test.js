@@ -216,7 +216,9 @@ async function goOnAfterClosing(client, check = () => {}) {
 }
 
 test("work after a record is recorded by itself", async () => {
-  const { sent, client } = scripted(60_000, ALLOWED, (body) => (body.final ? GONE : agree(body)));
+  const { sent, client } = scripted(60_000, ALLOWED, (body) =>
+    body.key === "k" ? GONE : agree(body),
+  );
   const hold = await goOnAfterClosing(client);
   const [first, second] = sent.filter(({ op }) => op === "record").map(({ body }) => body);
   assert.deepEqual([first.key, first.amounts], [await recordKey("k"), { tokens: 3 }]);

@@ -55,9 +55,6 @@ class Node {
     const name = `${kind} ${tokens}`;
     const identity = `${name} ${call.key} ${call.first_sent_at}`;
     let said = this.answers[call.finish_only ? "finish" : kind] ?? "ok";
-    this.firstKey ??= call.key;
-    const isFirst = call.key === this.firstKey;
-    said = (isFirst && this.answers[`first ${kind}`]) || said;
     if (said === "suspends") {
       if (!this.suspending && !this.calls.has(identity)) {
         this.suspending = identity;
@@ -68,9 +65,6 @@ class Node {
     this.calls.set(identity, name);
     if (said !== "ok" && said !== "late" && (tokens > 0 || said !== "no_limit")) {
       return ANSWERS[said] ?? refusal(said);
-    }
-    if (kind === "reserve" && !isFirst) {
-      return ALLOWED;
     }
     if (kind === "reserve") {
       const replayed = this.owners.push(call.owner) > 1;
@@ -167,8 +161,7 @@ for (const [name, timeout, script, bills] of table("scopes.csv")) {
       pass: (seconds) => {
         node.passedMs += seconds * 1_000;
       },
-      node: (...said) =>
-        Object.assign(node.answers, { [said.slice(0, -1).join(" ")]: said.at(-1) }),
+      node: (kind, answer) => Object.assign(node.answers, { [kind]: answer }),
       settled: () => until(() => scope.hold.settlement),
       await: (kind, tokens) => {
         const count = (names) => [...names].filter((each) => each === `${kind} ${tokens}`).length;

@@ -81,8 +81,6 @@ class Scope:
         # The bills that are being resent, as they were logged.
         self.delayed: list[Bill] = []
         self._awaits_usage = True
-        # The reserve of the hold that stands in for a released one, until it is decided.
-        self._stand_in: Call | None = None
         self.needs_loop = self.outlasts_client = self._is_kept = self._is_gone = False
         self._reserve, self._ttl = reserve, float(reserve.body["ttl_ms"]) / 1000
         # A silent node must leave time to ask another before the hold expires.
@@ -186,7 +184,7 @@ class Scope:
     def _ask_for_room(self, wanted: Amounts, seconds: float) -> Steps[Answer]:
         with self.lock:
             totals = self.tally.begin_report()
-        report = BUILD.report(self.workspace, self.log.hold_key, totals, ttl=self._ttl, hold=wanted)
+        report = BUILD.report(self.workspace, self.key, totals, ttl=self._ttl, hold=wanted)
         answer = yield from self._ask(report, seconds)
         if answer.status != "reported" or answer.hold == "open" or self.tally.has_ended:
             return answer
@@ -291,8 +289,6 @@ class Scope:
                 yield from self._bill_or_spool(self._spool, totals, bill)
                 continue
             answer = yield from self._send_bill(bill)
-            if self._has_lost_stand_in(answer):
-                continue
             if instead := self._record_instead(totals, answer):
                 totals, record = instead
                 answer = yield from self._ask(self._call_for(record))
@@ -305,7 +301,7 @@ class Scope:
 
     def _send_bill(self, bill: Bill, at_most: float = math.inf) -> Steps[Answer]:
         if self.tally.takes_back:
-            release = BUILD.release(self.workspace, self.log.hold_key)
+            release = BUILD.release(self.workspace, self.key)
             answer = yield from self.resender.steps(release, at_most, None, self._tracing)
             if answer.status in UNDECIDED:
                 return answer
@@ -377,8 +373,6 @@ class Scope:
 
     def heard(self, op: str, answer: Answer, asked_at: float) -> None:
         with self.lock:
-            if op != "record" and answer.key not in (None, self.log.hold_key):
-                return
             self.log.heard(op, answer)
             self.tally.heard(answer, asked_at)
             if self._spool and self._spooled and self.tally.is_safe(self._spooled):
@@ -449,52 +443,16 @@ class Scope:
 
         while True:
             call = self._extension() if totals == self._reported else self._report(totals)
-            answer = yield from self._ask(call, self._extension_seconds, is_wanted)
-            with self.lock:
-                if is_wanted() and self._moves_after(answer):
-                    self._reported = self.tally.sent
-                    totals = self._asked = self.tally.begin_report()
-                    continue
-            if not (answer.status in UNDECIDED and self._owes_extension and is_wanted()):
+            status = (yield from self._ask(call, self._extension_seconds, is_wanted)).status
+            if not (status in UNDECIDED and self._owes_extension and is_wanted()):
                 break
             self._owes_extension = False
         if self._asked_at == now:
             self._asked_at = None
-            if answer.status not in UNDECIDED and not self.tally.has_no_hold:
-                has_ended = answer.status in ("expired", "conflict")
+            if status not in UNDECIDED:
+                has_ended = status in ("expired", "conflict")
                 self._reported = totals
                 self._extend_at = math.inf if has_ended else now + self._ttl / 3
-
-    def _moves_after(self, answer: Answer) -> bool:
-        """After a release, a hold of nothing under the record key keeps the work safe."""
-        is_released = was_released(answer) and answer.key == self.log.hold_key
-        if self._spool or not is_released or not self.tally.start_anew():
-            return False
-        self.log.move_to(key := record_key(self.log.hold_key))
-        nothing = dict.fromkeys(self.log.reserved, 0)
-        self._stand_in = BUILD.reserve(
-            self.workspace, nothing, ttl=self._ttl, key=key, **self.log.details
-        )
-        return True
-
-    def _open_stand_in(self, reserve: Call, at_most: float) -> Steps[Answer]:
-        seconds, asked_at = min(at_most, self.resender.timeout), time.time()
-        answer = yield from self.resender.steps(reserve, seconds, None, self._tracing)
-        if isinstance(answer, RefusedInDoubt):
-            answer = answer.refusal
-        with self.lock:
-            if answer.status not in UNDECIDED and self._stand_in is reserve:
-                self._stand_in, self.tally.has_no_hold = None, not answer.allowed
-                self.heard(reserve.op, answer, asked_at)
-        return answer
-
-    def _has_lost_stand_in(self, answer: Answer) -> bool:
-        """A restore that lacks it may have brought the first hold back, with its reports."""
-        with self.lock:
-            is_stand_in = answer.key == self.log.hold_key != self.key
-            if is_lost := is_stand_in and answer.status == "not_found" and not self.delayed:
-                self.log.move_back()
-            return is_lost
 
     def _resend(self) -> Steps[None]:
         deadline = time.monotonic() + (self._ttl if self._follow_up else _RESEND_SECONDS)
@@ -507,10 +465,6 @@ class Scope:
         self, call: Call, at_most: float = math.inf, is_wanted: Callable[[], bool] | None = None
     ) -> Steps[Answer]:
         """Leaves out of a report or record each meter that has lost its limit."""
-        if (reserve := self._stand_in) and reserve.key == call.key:
-            answer = yield from self._open_stand_in(reserve, at_most)
-            if answer.status in UNDECIDED:
-                return answer
         asked_at = time.time()
         answer = yield from self.resender.steps(call, at_most, is_wanted, self._tracing)
         if answer.meter and call.op != "reserve":
@@ -525,13 +479,10 @@ class Scope:
         return answer
 
     def _extension(self) -> Call:
-        return BUILD.extend(self.workspace, self.log.hold_key, self._ttl)
+        return BUILD.extend(self.workspace, self.key, self._ttl)
 
     def _report(self, totals: Amounts) -> Call:
-        """A stand-in grows with the work, so that usage shows it and nobody spends its room."""
-        key = self.log.hold_key
-        hold = None if key == self.key else totals
-        return BUILD.report(self.workspace, key, totals, ttl=self._ttl, hold=hold)
+        return BUILD.report(self.workspace, self.key, totals, ttl=self._ttl)
 
     def _call_for(self, bill: Bill) -> Call:
         options: dict[str, Any] = {"include_usage": self._reserve.body.get("include_usage", False)}
@@ -542,11 +493,11 @@ class Scope:
             return BUILD.record(
                 self.workspace, bill.amounts, key=bill.key, **options, **self.log.details
             )
-        return BUILD.report(self.workspace, bill.key, bill.amounts, final=True, **options)
+        return BUILD.report(self.workspace, self.key, bill.amounts, final=True, **options)
 
     def _record_instead(self, totals: Amounts, answer: Answer) -> tuple[Amounts, Bill] | None:
         """If the hold is gone. A restore may yet bring it back, so each try asks the hold first."""
-        if answer.status not in ("not_found", "conflict") or answer.key != self.log.hold_key:
+        if answer.status not in ("not_found", "conflict") or answer.key != self.key:
             return None
         with self.lock:
             # A restored cluster may lack the hold. But a try that timed out may be in its backup.

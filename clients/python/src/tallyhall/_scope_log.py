@@ -24,8 +24,6 @@ class ScopeLog:
     ) -> None:
         self.workspace, self.key, self.reserved = workspace, key, reserved
         self.details = details
-        # Where the work is reported. It changes if somebody releases the hold.
-        self.hold_key = key
         self.admitted_at: datetime | None = None
         self.expires_at: datetime | None = None
         self.lines: dict[object, dict[str, Any]] = {}
@@ -38,8 +36,9 @@ class ScopeLog:
             self.expires_at = max(self.expires_at or answer.expires_at, answer.expires_at)
         is_release = op == "release" and (answer or answer.status in UNDECIDED)
         stands_in = op == "record" and str(answer.key).startswith(RECORD_PREFIX)
-        if is_release or (stands_in and answer):
-            self._note_release()
+        if is_release or (stands_in and answer and "release" not in self.lines):
+            # The hold is gone, and its reports billed nothing.
+            self.lines = {"release": self._line("release", self.key, self.reserved)}
         if answer.status in ("reported", "committed"):
             place, totals = (answer.key, answer.decided_at), billed_by(answer)
             if op == "report" and answer.decided_at and not self.lines:
@@ -53,20 +52,6 @@ class ScopeLog:
                 self.lines[place] = old | self._line(op, answer.key, totals, answer.decided_at)
                 if answer.status == "committed":
                     self.lines[place]["shortfall"] = answer.shortfall
-
-    def move_to(self, key: str) -> None:
-        self._note_release()
-        self.hold_key = key
-
-    def move_back(self) -> None:
-        self.hold_key, self.lines = self.key, {}
-
-    def _note_release(self) -> None:
-        """The hold is gone, and its reports billed nothing."""
-        if ("release", key := self.hold_key) not in self.lines:
-            held = self.reserved if key == self.key else dict.fromkeys(self.reserved, 0)
-            self.lines = {at: it for at, it in self.lines.items() if it["op"] == "release"}
-            self.lines["release", key] = self._line("release", key, held)
 
     def unanswered(self, bill: Bill) -> dict[str, Any]:
         at = datetime.now(UTC) if bill.call == "record" else None

@@ -47,11 +47,9 @@ class Tally:
         # What a bill carries: the exact totals, and no less than an earlier bill did.
         self.totals: Amounts = self.exact
         self._adopted: Amounts = self.exact
-        self._has_estimated = self._hold_has_ended = self._has_begun_bill = False
+        self._has_estimated = self._hold_has_ended = False
         # How often estimates have gone into a bill.
         self.adoptions = 0
-        # Whether the hold was released, and no other could take its place.
-        self.has_no_hold = False
         # Whether the hold must be released first, since its reports are above the bill.
         self.takes_back = False
         self.counts = self.has_ended = self.releases = False
@@ -120,14 +118,6 @@ class Tally:
         """Whether it has estimates, and an open hold on which a usage could replace them."""
         return self._has_estimated and self._can_take_back()
 
-    def start_anew(self) -> bool:
-        """After a release. False unless counted work goes on, which another hold should take."""
-        if self.has_ended or self._has_begun_bill or not self.counts:
-            return False
-        self.sent = self._stored = dict.fromkeys(self.totals, 0)
-        self._hold_has_ended = False
-        return True
-
     def _can_take_back(self) -> bool:
         return self.covered is None and not (self.has_ended or self._hold_has_ended)
 
@@ -170,7 +160,7 @@ class Tally:
 
     def bills_at_once(self) -> bool:
         """Whether new work needs a bill, since a running report could not keep it safe."""
-        return self.has_no_hold or bool(self._next_record_key or self._pinned) or self._key_is_old()
+        return bool(self._next_record_key or self._pinned) or self._key_is_old()
 
     def next_totals(self) -> Amounts:
         """Those of the next bill. It leaves an old key, unless a report on that is in doubt."""
@@ -190,7 +180,6 @@ class Tally:
         return [bill, replace(bill, call="record", key=self._key_after_pinned, amounts=rest)]
 
     def begin_bill(self) -> tuple[Amounts, Bill | None]:
-        self._has_begun_bill = True
         if not self.is_due(totals := self.next_totals()):
             return totals, None
         if self._next_record_key:
@@ -201,7 +190,7 @@ class Tally:
     def begin_record(self, totals: Amounts) -> tuple[Amounts, Bill]:
         if not self._pinned:
             self._pinned, self._key_after_pinned = totals, _new_key()
-        key = self._next_record_key or record_key(self._log.hold_key)
+        key = self._next_record_key or record_key(self._log.key)
         return self._pinned, replace(self.bill(self._pinned), call="record", key=key)
 
     def bill(self, totals: Amounts) -> Bill:
@@ -213,9 +202,7 @@ class Tally:
             if may_be_billed and log.expires_at and at - log.expires_at > timedelta(hours=1):
                 at = log.expires_at
             self._first_sent_at = at.isoformat()
-        report = Bill(
-            "report", log.workspace, log.hold_key, totals, self._first_sent_at, **log.details
-        )
+        report = Bill("report", log.workspace, log.key, totals, self._first_sent_at, **log.details)
         if self._next_record_key and self.covered:
             rest = beyond(totals, self.covered)
             return replace(report, call="record", key=self._next_record_key, amounts=rest)
@@ -225,7 +212,7 @@ class Tally:
         """Gives the bill for whatever was not billed."""
         bill, self.covered = self.bill(totals), totals
         rest = {m: n for m, n in beyond(bill.amounts, billed_by(answer)).items() if n}
-        if answer and answer.key != self._log.hold_key:
+        if answer and answer.key != self._log.key:
             bill = replace(bill, call="record", key=_new_key(), amounts=rest)
         if self._pinned or self._next_record_key:
             self._next_record_key = self._key_after_pinned if self._pinned else _new_key()

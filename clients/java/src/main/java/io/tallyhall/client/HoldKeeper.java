@@ -9,7 +9,6 @@ import io.tallyhall.api.Status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,8 +64,8 @@ final class HoldKeeper {
     calls = new HoldCalls(client, client.tracer == null ? null : client.tracer.here());
     this.reserve = reserve;
     tally = new WorkTally(reserve.amounts(), terms);
+    opener = new HoldOpener(calls, reserve);
     log = new ScopeLog(reserve);
-    opener = new HoldOpener(calls, reserve, log);
     biller = new WorkBiller(calls, reserve, tally, log, terms.withUsage, fallback);
     reported = tally.totals();
   }
@@ -206,12 +205,11 @@ final class HoldKeeper {
   private CompletableFuture<Decision> askForRoom(Amounts wanted, long withinMs) {
     Amounts totals = tally.reporting(tally.forReport());
     biller.key.sent(totals);
-    return biller
-        .standIn
-        .before(opener.keepOpen(totals).growingTo(wanted), it -> calls.decideWithin(it, withinMs))
+    return calls
+        .decideWithin(opener.keepOpen(totals).growingTo(wanted), withinMs)
         .thenCompose(
             it -> {
-              noteState(it);
+              tally.heard(it);
               if (it.status() != Status.REPORTED || it.holdIsOpen() || tally.ended.isDone()) {
                 return completedFuture(it);
               }
@@ -303,10 +301,11 @@ final class HoldKeeper {
     Amounts totals = tally.reporting(tally.forReport());
     biller.key.sent(totals);
     long withinMs = fallback == null ? Long.MAX_VALUE : Fallback.BILL_MS;
-    return send(opener.keepOpen(totals), it -> calls.decideWithin(it, withinMs))
+    return WorkBiller.onCappedMeters(
+            opener.keepOpen(totals), it -> calls.decideWithin(it, withinMs))
         .thenCompose(
             it -> {
-              noteState(it);
+              tally.heard(it);
               pledgeHadNoAnswer = it.isUndecided() && client.scopes.billsEachUse;
               if (tally.ended.isDone() || !(it.isUndecided() || it.status() == Status.REPORTED)) {
                 return billNow();
@@ -410,19 +409,8 @@ final class HoldKeeper {
     if (fallback != null) {
       fallback.guard(client.thread, tally, fallback.totalsOf(tally));
     }
-    send(call, each -> calls.decideWhile(each, () -> awaits(asked)))
+    WorkBiller.onCappedMeters(call, each -> calls.decideWhile(each, () -> awaits(asked)))
         .thenAccept(decision -> heard(call, asked, decision));
-  }
-
-  private CompletableFuture<Decision> send(
-      Decide call, Function<Decide, CompletableFuture<Decision>> way) {
-    return biller.standIn.before(call, it -> WorkBiller.onCappedMeters(it, way));
-  }
-
-  private synchronized void noteState(Decision decision) {
-    if (decision.key().equals(log.holdKey)) {
-      tally.heard(decision);
-    }
   }
 
   private synchronized boolean awaits(Asked asked) {
@@ -431,22 +419,11 @@ final class HoldKeeper {
 
   private synchronized void heard(Decide call, Asked asked, Decision decision) {
     awaited = awaits(asked) ? null : awaited;
-    if (!call.key().equals(log.holdKey)) {
-      return;
-    }
     tally.heard(decision);
     if (fallback != null) {
       fallback.heard(decision);
-    } else if (decision.holdWasReleased() && nextLook != null && tally.startAnew()) {
-      biller.key.heard(decision, asked.atWallMs);
-      biller.standIn.begin();
-      awaited = null;
-      reported = Amounts.NONE;
-      look();
-      return;
     }
-    boolean isNewest = asked.atMs >= heardAtMs && !biller.standIn.isRefused;
-    if (nextLook != null && !decision.isUndecided() && isNewest) {
+    if (nextLook != null && !decision.isUndecided() && asked.atMs >= heardAtMs) {
       heardAtMs = asked.atMs;
       reported = asked.totals;
       extendAtMs = decision.holdIsOpen() ? asked.atMs + reserve.ttlMs() / 3 : Long.MAX_VALUE;

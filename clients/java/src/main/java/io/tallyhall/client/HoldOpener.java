@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a scope has an open hold. */
-record HoldOpener(HoldCalls calls, Decide reserve, ScopeLog log) {
+record HoldOpener(HoldCalls calls, Decide reserve) {
   /** If these are all slow, the time to live is shorter than a round trip. */
   private static final int MAX_CONFIRMATIONS = 3;
 
@@ -34,13 +34,9 @@ record HoldOpener(HoldCalls calls, Decide reserve, ScopeLog log) {
             });
   }
 
-  /** A stand-in grows with the work, so that usage shows it and nobody spends its room. */
   Decide keepOpen(@Nullable Amounts totals) {
-    String key = log.holdKey;
-    if (totals == null) {
-      return Decide.extend(reserve.workspace(), key, reserve.ttlMs());
-    }
-    Decide report = Decide.report(reserve.workspace(), key, totals, reserve.ttlMs());
-    return key.equals(reserve.key()) ? report : report.growingTo(totals);
+    return totals == null
+        ? Decide.extend(reserve.workspace(), reserve.key(), reserve.ttlMs())
+        : Decide.report(reserve.workspace(), reserve.key(), totals, reserve.ttlMs());
   }
 }

@@ -20,17 +20,12 @@ final class ScopeLog {
   private record Line(Decide call, Amounts amounts, long timeMs, String outcome) {}
 
   volatile long expiresAtMs;
-
-  /** Where the work is reported. It changes if somebody releases the hold. */
-  volatile String holdKey;
-
   private final Decide reserve;
   private final List<Line> lines = new ArrayList<>();
   private long admittedAtMs;
 
   ScopeLog(Decide reserve) {
     this.reserve = reserve;
-    holdKey = reserve.key();
   }
 
   synchronized Instant decidedAt() {
@@ -44,8 +39,7 @@ final class ScopeLog {
 
   synchronized Decide sent(Decide bill) {
     if (bill.op() == Op.RELEASE) {
-      boolean isFirst = bill.key().equals(reserve.key());
-      put(new Line(bill, reserve.amounts().map((meter, n) -> isFirst ? n : 0), admittedAtMs, ""));
+      put(new Line(bill, reserve.amounts(), admittedAtMs, ""));
     } else {
       long timeMs = bill.op() == Op.RECORD ? System.currentTimeMillis() : admittedAtMs;
       put(new Line(bill, bill.amounts(), timeMs, UNANSWERED));
@@ -53,25 +47,11 @@ final class ScopeLog {
     return bill;
   }
 
-  synchronized Decide sentInstead(Decide record) {
-    noteRelease();
-    return sent(record);
-  }
-
-  synchronized void moveTo(String key) {
-    noteRelease();
-    holdKey = key;
-  }
-
-  synchronized void moveBack() {
-    lines.clear();
-    holdKey = reserve.key();
-  }
-
   /** The hold is gone, and has billed none of its reports. */
-  private void noteRelease() {
-    lines.removeIf(line -> line.call.op() != Op.RELEASE);
-    sent(Decide.release(reserve.workspace(), holdKey));
+  synchronized Decide sentInstead(Decide record) {
+    lines.clear();
+    sent(Decide.release(reserve.workspace(), reserve.key()));
+    return sent(record);
   }
 
   /** Work whose call is undecided keeps its line, since it may have been billed. */

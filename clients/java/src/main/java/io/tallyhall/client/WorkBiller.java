@@ -28,7 +28,6 @@ final class WorkBiller {
   volatile @Nullable Decision settlement;
   volatile boolean onlyLogs;
   final KeyKnowledge key;
-  final StandIn standIn;
 
   private final HoldCalls calls;
   private final TallyhallClient client;
@@ -51,7 +50,6 @@ final class WorkBiller {
       @Nullable Fallback fallback) {
     this.fallback = fallback;
     key = new KeyKnowledge(calls.client().clock);
-    standIn = new StandIn(calls, reserve, log);
     this.calls = calls;
     this.client = calls.client();
     this.reserve = reserve;
@@ -100,11 +98,7 @@ final class WorkBiller {
 
   /** Whether new work needs a bill, since a running report could not keep it safe. */
   boolean billsAtOnce() {
-    return standIn.isRefused || records() || keyIsOld();
-  }
-
-  private boolean keyIsOld() {
-    return tally.counts() && key.isOld();
+    return records() || (tally.counts() && key.isOld());
   }
 
   private boolean records() {
@@ -130,7 +124,7 @@ final class WorkBiller {
         dated(
             fallback != null && fallback.unchecked
                 ? Bill.record(reserve, RecordKey.of(reserve.key()), totals)
-                : Decide.finalReport(reserve.workspace(), log.holdKey, totals)),
+                : Decide.finalReport(reserve.workspace(), reserve.key(), totals)),
         reserve);
   }
 
@@ -157,24 +151,12 @@ final class WorkBiller {
     if (fallback != null && (fallback.unchecked || bill.op() != Op.RECORD)) {
       return billOrSpool(fallback, bill, taken);
     }
-    return sendOrRecord(bill)
-        .thenCompose(decision -> addUsage(decision, Long.MAX_VALUE))
-        .thenAccept(decision -> conclude(bill, decision));
-  }
-
-  private CompletableFuture<Decision> sendOrRecord(Decide bill) {
     return send(bill, true)
         .thenCompose(
-            last -> {
-              if (!bill.isFinal() || !last.holdIsGone()) {
-                return completedFuture(last);
-              } else if (!standIn.isLost(last)) {
-                return record(bill, last);
-              }
-              log.moveBack();
-              Decide first = Decide.finalReport(reserve.workspace(), reserve.key(), bill.amounts());
-              return sendOrRecord(log.sent(first.firstSentAt(bill.firstSentAtMs())));
-            });
+            last ->
+                bill.isFinal() && last.holdIsGone() ? record(bill, last) : completedFuture(last))
+        .thenCompose(decision -> addUsage(decision, Long.MAX_VALUE))
+        .thenAccept(decision -> conclude(bill, decision));
   }
 
   private CompletableFuture<Void> billOrSpool(Fallback spool, Decide bill, Amounts totals) {
@@ -222,7 +204,7 @@ final class WorkBiller {
     if (fallback != null && fallback.unchecked && !totals.isZero()) {
       return Bill.record(reserve, RecordKey.of(reserve.key()), totals);
     }
-    Amounts onOldKey = !records() && keyIsOld() ? key.share(totals, taken) : null;
+    Amounts onOldKey = !records() && billsAtOnce() ? key.share(totals, taken) : null;
     if (onOldKey != null && !totals.beyond(onOldKey).isZero()) {
       taken = onOldKey;
       nextRecordKey = TallyhallClient.newKey();
@@ -233,7 +215,7 @@ final class WorkBiller {
     return (tally.failedWithoutWork() && taken.isEmpty())
             || (fallback != null && fallback.unchecked)
         ? Decide.release(reserve.workspace(), reserve.key())
-        : Decide.finalReport(reserve.workspace(), log.holdKey, totals);
+        : Decide.finalReport(reserve.workspace(), reserve.key(), totals);
   }
 
   private Decide dated(Decide bill) {
@@ -266,10 +248,9 @@ final class WorkBiller {
   private CompletableFuture<Decision> decide(
       Decide bill, Function<Decide, CompletableFuture<Decision>> send) {
     if (!tally.takesBack) {
-      return standIn.before(bill, send);
+      return send.apply(bill);
     }
-    return standIn
-        .before(Decide.release(reserve.workspace(), log.holdKey), send)
+    return send.apply(Decide.release(reserve.workspace(), reserve.key()))
         .thenCompose(
             released -> {
               tally.takesBack = released.isUndecided();

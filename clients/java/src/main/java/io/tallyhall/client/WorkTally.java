@@ -109,16 +109,6 @@ final class WorkTally {
     isPledged = mayGetUsage();
   }
 
-  /** After a release. False unless counted work goes on, which another hold should take. */
-  synchronized boolean startAnew() {
-    if (!adopted.isEmpty() || !counts) {
-      return false;
-    }
-    sent = Amounts.NONE;
-    holdHasEnded = false;
-    return true;
-  }
-
   /** A function's bills can never be taken back, so only a folder gets estimates. */
   synchronized Amounts forSpool(boolean takesEstimates) {
     return isPledged && takesEstimates ? estimated() : totals();

@@ -143,7 +143,7 @@ class ReservationTest {
 
   @Test
   void workAfterARecordIsRecordedAsTheDifference() throws Exception {
-    try (var node = new ScriptedNode(r -> isFinal(r) ? RELEASED : agree(r))) {
+    try (var node = new ScriptedNode(r -> op(r) == Op.REPORT ? RELEASED : agree(r))) {
       var client = new TallyhallClient(node.settings());
       client.withReservation(
           RESERVE,
@@ -427,8 +427,7 @@ class ReservationTest {
             r -> {
               Amounts amounts = ((Request.Decide) r).amounts();
               return switch (op(r)) {
-                case REPORT ->
-                    released && isFinal(r) ? RELEASED : amounts.equals(both) ? noLimit : agree(r);
+                case REPORT -> released ? RELEASED : amounts.equals(both) ? noLimit : agree(r);
                 case RECORD -> amounts.has("images") ? noLimit : agree(r);
                 default -> agree(r);
               };

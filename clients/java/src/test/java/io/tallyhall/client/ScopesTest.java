@@ -72,8 +72,6 @@ class ScopesTest {
     String kind = word(call.op()).replace("report", call.isFinal() ? "final" : "running");
     String name = kind + " " + call.amounts().get("tokens");
     String said = answers.getOrDefault(call.finishOnly() ? "finish" : kind, "ok");
-    boolean isFirst = !call.key().startsWith("record:");
-    said = isFirst ? answers.getOrDefault("first " + kind, said) : said;
     if (said.equals("suspends")) {
       if (suspending == null && !calls.contains(call)) {
         suspending = call;
@@ -86,7 +84,7 @@ class ScopesTest {
       return new Answer.Conflict("no", HoldState.EXPIRED);
     } else if (!said.matches("ok|late") && !(said.equals("no_limit") && call.amounts().isZero())) {
       return refusal(Status.valueOf(said.toUpperCase(Locale.ROOT)));
-    } else if (call.op() == Op.RESERVE && isFirst) {
+    } else if (call.op() == Op.RESERVE) {
       owners.add(call.owner());
       var open = new Answer.HoldView(HoldState.OPEN, System.currentTimeMillis());
       return call.owner().equals(owners.get(0))
@@ -200,10 +198,7 @@ class ScopesTest {
           }
         }
         case "pass" -> passedMs.addAndGet(SECONDS.toMillis(Long.parseLong(words[1])));
-        case "node" ->
-            answers.put(
-                String.join(" ", List.of(words).subList(1, words.length - 1)),
-                words[words.length - 1]);
+        case "node" -> answers.put(words[1], words[2]);
         case "await" ->
             assertThat(arrivalsOf(words[1] + " " + words[2]).tryAcquire(30, SECONDS))
                 .as(String.join(" ", words))
