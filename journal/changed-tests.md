@@ -931,3 +931,47 @@ Each verdict is that of a model that did not write the change, unless the row sa
 | The simulation's `ThrowingRelease` | Beside a stopped range, a workspace that overlaps both it and a vouch's mark may wait, since its recount needs all its ranges. | **Looser**, because the product's rule changed. It also excuses a workspace whose recount had already ended, which it need not. |
 | The simulation's `Machine` | It excused a node's exit after any rot, however long ago. | **Too loose**. The fault must now have struck that process's checkpoint, log or snapshot. |
 | `PieceFileTest`, `RewoundHolderTest`, `Conservation`, `full-peers-hand-the-lead-to-a-replica-without-keys` | They follow the new trailer and the recount, and the last waits for merges. | As strict. |
+
+## The last changes of 0.9.0
+
+A model that wrote none of these changes checked each diff of a test since d45ad635d, and five older ones. It judged by reading, and ran only the variants of `FullFleetTest`.
+
+### Still looser
+
+| Test | What it no longer catches |
+|---|---|
+| "A stream that outlasts its client" in `prices.csv`, the clients' tests of a spool's file with estimates, and the set-up of `spool-keeps-an-estimate-beside-its-usage` | They no longer demand that a close makes estimates safe, since that could bill more than the usage. New tests demand that the process's exit bills them. A process that is killed from outside after its close loses them, which 0.8.0 did not. The final bills are the same. |
+| `FullFleetTest.aTakerThatTurnsSlowLosesItsSlice` | It now orders a number of servers, since a plain split in a busy fleet no longer spreads. It passes with 6 of 12 and with 16 of 24. With 10 of 12, the slow server **still led two slices** after 15 s, and no test has that case. |
+
+### Looser for a while, and restored
+
+| Test | What had changed |
+|---|---|
+| The upgrade's history check | Its load began a second later, although nothing showed the test to be wrong. Its timing is again what it was. |
+| The other cases of `FullFleetTest` | None bounded a spread's copies or worst second any more. Both now also run with 16 servers, under the old bounds. |
+| `ReservationTest`, `reservations.test.js`, `kill-after-a-release-loses-the-stream` | They followed a new hold for released work, which broke the promise of the record key in a suspended workspace. That change is undone, and the script is a known issue again. |
+| `test_openai_api.py` | Its longer reply is right, since the shorter one could run unchecked. But nothing read the refused customer's bill, which must now be 0. |
+| `BoundedEntriesTest` | It rightly follows the summing up of spent grants, and two cases are no longer expected to fail. It had lost the check that a `busy` grant adds nothing. |
+
+### As strict, or stricter
+
+| Tests | Verdict |
+|---|---|
+| `PutOffCallsTest` | As strict. It has twice the holds, and still fails if no allowance is spent where it needs that. |
+| `UpgradeTest` | Stricter. It expects format 9, and adds 0.8.0 to the earlier releases. |
+| `BackupCommandsTest` | It differs from 0.8.0's only in a comment. |
+| The alerts' reference | Stricter. It demands every period's `low_balance`. The two stories that differ are expected to fail, and are a known issue. |
+| `ThrowingRelease` | Stricter. It excuses a probe only while its range awaits the recount. |
+| `RandomRotationTest` | Stricter. Its seeds also go back to a folder that was left. The case without the log's note is still expected to fail. |
+| `traefik-bills-a-charge-whose-answer-is-lost` | Stricter. It loses answers in 12 patterns, and has the same verdict. The other scripts that moved to `fixed-faults` changed in their descriptions at most. |
+| `RecordStoreTest` | It follows a deliberate change: filed records stay in memory for 30 s, not 10. It still demands that they leave. |
+| Java's `SpoolTest` | Its exiting application counts exact work, since a spool function gets no estimates now. The assertion is the same. |
+| The frozen nodes of the clients' and gateways' tests | As strict. A test waits until its nodes have really stopped, and no limit changed. |
+| `FixedCapacityNode`, `BusyFleet`, `FakeDemand`, `RiggedRestore` | Their new options leave the earlier cases as they were. |
+| The three ported planted bugs | Each plants the same fault. |
+| The history check's report, `.ci/checks` | They print more about a failure, and the feed's check has one more script. No rule changed. |
+
+### The manual
+
+Three sentences had become weaker than the promises of 0.8.0, and are mended. They concerned the record key, a `lookup` after a restore that lost keys, and a proxy that dies.
+Two differences remain. Estimates are billed at the process's exit and no longer at a close, as above. A purge also waits for a range that is away, which costs time and keeps that range's bills.
