@@ -70,3 +70,24 @@ One I/O thread saves 8% of the CPU for a millisecond, but an unsplit leader at t
 | Turns of 4 ms | 49; 97; 169 | 20.2; 52; 136 | 66 |
 
 Spreading further than the load needs costs CPU, and brings the later slow seconds. A fifth of the CPU is the cost of turns, but a hot leader cannot afford long ones.
+
+## The changes, one after another
+
+These ran once each on a second set of machines, so they show mechanisms and rank little. Every audit was complete, with no violation and no wrong denial. *Past* means that over 1% of a second's calls passed their deadline of 15 s.
+
+| Build | Load | The hot worst second, ms | The fleet's | Undecided | CPU a decision, µs | Bare tail |
+|---|--:|--:|--:|--:|--:|--:|
+| [The split stays on its crew](spread-or-stay.md) | 2 | 10,617 | 541 | 224 | 52 | 37 |
+| ...and the first form of [the long pace](full-io-threads.md) | 2 | Past | 197 | 68,047 | 56 | 44 |
+| | 1 | 125 | 68 | 0 | 77 | 24 |
+| ...and [runs of calls](floor-of-a-call.md), and a shorter rehearsal | 2 | 3,146 | 255 | 0 | 52 | 38 |
+| | 1.5 | 541 | 334 | 0 | 62 | 33 |
+| | 1 | 91 | 67 | 0 | 80 | 23 |
+| That build with no long pace | 2 | Past | 741 | 36,050 | 53 | 41 |
+| ...or with a beat of up to 4 ms on a full server | 2 | Past | 1,012 | 29,458 | 56 | 44 |
+| ...or with `-XX:PerMethodTrapLimit=0` | 1 | 119 | 81 | 0 | 83 | 23 |
+
+**Keeping the slices on their crew saved the other workspaces, and sank the hot one.** All three decision threads stayed over 80% busy, since each still applied every slice. Callers whose reserves came late then polled the replicas, up to six million times in a run, and that kept the threads full.
+That led to three more changes: a full crew gives slices away, polls are answered in runs, and the long pace is given only where the I/O thread is the queue.
+
+With the third build, all 24 servers also lost power under the plain load, and started 2 s later. The backlog was gone 17 s after their start, and 9,898 calls were undecided. Release 0.8.0 left 155,801 undecided in one run on other machines.
