@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A hot workspace among nodes that are nearly full. With {@code -Dnodes=200 -Dseeds=100} it gives
@@ -180,6 +181,12 @@ class FullFleetTest {
     fleet.capacity(taker).slowness = 1.7;
 
     assertThat(leadsASlice(fleet.run(15), taker)).as("it still leads a slice").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("It still leads two slices after 15 s")
+  void soDoesItWhereNearlyEveryServerHasOne() {
+    aTakerThatTurnsSlowLosesItsSlice(12, 10);
   }
 
   @Test
