@@ -328,6 +328,22 @@ hold.estimate({{"tokens": 6}})
     assert node.bills == [{"tokens": 0}, {"tokens": 6}]
 
 
+def test_the_first_process_of_a_container_bills_no_estimate_at_its_own_signal(node: Node) -> None:
+    """It outlives that signal, which the stand-in here ignores too."""
+    node.run(f"""
+import signal
+os.getpid, signal.raise_signal = lambda: 1, lambda number: None
+client = tallyhall.Client(url)
+with client.stream_reservation("w", {ONE}) as hold:
+    hold.estimate({{"tokens": 7}})
+    client.close()
+    signal.raise_signal(signal.SIGTERM)
+    hold.estimate({{"tokens": 6}})
+""")
+    assert {"tokens": 7} not in node.bills
+    assert node.bills[-1] == {"tokens": 6}
+
+
 def test_a_usage_after_the_exit_hook_bills_no_token_twice(node: Node) -> None:
     amounts = {"input_tokens": 10, "cached_tokens": 0, "output_tokens": 9}
     program = f"""

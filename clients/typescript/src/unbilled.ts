@@ -135,7 +135,8 @@ export function watchOwnSignals(): void {
   node.kill = (pid, signal = "SIGTERM") => {
     const name = ENDING_SIGNALS.get(signal) ?? `${signal}`;
     const ends = [...ENDING_SIGNALS.values()].includes(name) && node.listenerCount(name) === 0;
-    if (pid === node.pid && ends) {
+    // A container's first process outlives such a signal, so its usage may yet come.
+    if (pid === node.pid && pid !== 1 && ends) {
       beforeTheEnd();
     }
     return kill(pid, signal);

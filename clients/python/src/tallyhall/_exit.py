@@ -84,7 +84,9 @@ def _watch_own_signals() -> None:
     raise_signal, kill = signal.raise_signal, os.kill
 
     def settle_before(number: int) -> None:
-        if number in _ENDING_SIGNALS and signal.getsignal(number) == signal.SIG_DFL:
+        ends = number in _ENDING_SIGNALS and signal.getsignal(number) == signal.SIG_DFL
+        # A container's first process outlives such a signal, so its usage may yet come.
+        if ends and os.getpid() != 1:
             _bill_what_is_left()
 
     @functools.wraps(raise_signal)
