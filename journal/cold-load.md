@@ -64,6 +64,17 @@ The builds ran in turn, and every audit was clean. The new one also has all othe
 **The split's worst second has not gained, and the goal of 15 ms is missed.** In five of the six runs it came within 5 s of the split's start. Four had a node's collection, but so have half of all seconds, and no single cause was found.
 The compilers take 1.2 to 2.2 cores in the second after the split, against 0.3 to 0.9 before it.
 
+The whole `hot-split.json --nodes 8` then ran on two more VMs. On the first, 0.8.0 began each pair, and the new build was a44c88626. On the second, 12cd2f393 began each pair. Every audit was clean.
+
+| | 0.8.0, first VM | Now | 0.8.0, second VM | Now |
+|---|--:|--:|--:|--:|
+| The worst second, ms | 26; 23; 30 | 44; 18; 33 | 24; 19; 23 | 26; 30; 47 |
+| The median wait, ms | 6.1; 4.7; 4.7 | 7.6; 5.3; 5.1 | 4.8; 4.8; 4.3 | 5.0; 4.7; 4.6 |
+| CPU a decision, µs | 123; 119; 118 | 120; 127; 125 | 124; 117; 115 | 126; 124; 114 |
+| Stolen | 145; 4; 27 | 268; 37; 44 | 9; 3; 2 | 51; 6; 2 |
+
+**The new build lost five pairs of six, so this is probably a regression.** Its 47 ms came on a quiet host, five seconds into the split. The cause is not known. One earlier pair had 35 ms against 20 before any change for speed, so the fixes of 0.9.0 are suspects, as are the shorter rehearsal and the new placement.
+
 **A restart on one machine has not gained either.** Three nodes with TLS and class archives shared 12 cores, and were restarted together under 40,000 requests a second from 730 callers.
 The backlog was gone 5.6, 5.4 and 5.4 s after the last one's restart, against 5.7, 5.2 and 5.6.
 

@@ -91,3 +91,49 @@ These ran once each on a second set of machines, so they show mechanisms and ran
 That led to three more changes: a full crew gives slices away, polls are answered in runs, and the long pace is given only where the I/O thread is the queue.
 
 With the third build, all 24 servers also lost power under the plain load, and started 2 s later. The backlog was gone 17 s after their start, and 9,898 calls were undecided. Release 0.8.0 left 155,801 undecided in one run on other machines.
+
+## In turn with 0.8.0
+
+The new build has the code of 048bde0a3. These ran on a third set of machines, and each new run came just before its pair. Every audit was complete, with no violation and no wrong denial.
+
+| Load | Build | The hot worst second, ms: merged; steady | The hot median; usual p99 | The fleet's worst second | Undecided | CPU a decision, µs | Bare tail | Servers and generators that lost a core |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Plain | New | 122; 119 | 23; 48 | 194 | 0 | 80 | 27 | 2; 3 |
+| | 0.8.0 | 105; 97 | 20; 41 | 232 | 0 | 76 | 27 | 4; 1 |
+| | New | 95; 93 | 25; 47 | 243 | 0 | 77 | 27 | 4; 4 |
+| | 0.8.0 | 134; 130 | 22; 57 | 93 | 0 | 82 | 27 | 1; 3 |
+| | New | 80; 78 | 21; 40 | 93 | 0 | 79 | 28 | 2; 2 |
+| | 0.8.0 | 80; 75 | 21; 46 | 127 | 0 | 80 | 27 | 2; 2 |
+| Twice | New | 428; 426 | 32; 92 | 379 | 0 | 50 | 40 | 0; 2 |
+| | 0.8.0 | 4,424; 4,047 | 68; 748 | 1,401 | 0 | 55 | 54 | 0; 1 |
+| | New | 1,155; 770 | 43; 162 | 492 | 0 | 50 | 48 | 2; 2 |
+| | 0.8.0 | 10,879; 9,306 | 59; 1,077 | 1,925 | 133 | 55 | 59 | 2; 2 |
+| | New | 10,289; 6,914 | 136; 6,570 | 692 | 1,279 | 52 | 52 | 3; 2 |
+| | 0.8.0 | 2,753; 2,015 | 75; 707 | 2,523 | 0 | 55 | 61 | 3; 1 |
+
+**At the plain load no gain is shown.** The median worst second is 95 ms against 105, or 3.5 bare tails against a goal of 3, and the CPU is the same.
+**At twice the load the other workspaces gained in every pair,** and their median fell from 1,925 ms to 492. The hot workspace won two pairs and lost one, and its median fell from 4,424 ms to 1,155. In the lost pair it was seconds behind from second 20, long before its split.
+
+This is where the time goes now, from the second new run of each load.
+
+| | The plain load | Twice the load | The limit |
+|---|--:|--:|--:|
+| A hot call: typical, ms | 25 | 43 | 6.7 and 12.7 |
+| ...the slowest 1% of a usual second; of the worst | 47; 95 | 162; 1,155 | 27 and 48 |
+| Another workspace's call: the same three | 17; 47; 243 | 36; 160; 492 | The same |
+| The start: half, 90% and all of the servers ready, s | 14.4; 14.9; 14.9 | 15.8; 16.2; 16.3 | There is no tail |
+| A server's 400%: the node's own code; its system calls | 61; 31 | 79; 40 | About 8 and 16 |
+| ...the kernel, the tunnel and the probes | 124 | 140 | |
+| ...waiting for the disk; stolen; idle | 15; 43; 121 | 9; 40; 89 | |
+| Its I/O threads: running; waiting for a core | 39; 38 | 59; 62 | |
+| Its decision thread: the same | 34; 20 | 36; 27 | |
+| An attempt inside its node, on average, ms | 11.1, of which the sync is 1.1 | 26, and 1.5 | About 5 |
+
+The worst seconds of the three plain runs came 6 to 10 s after the split began, and no longer at its cuts. We did not trace them. At twice the load the second run's came while slices left the crew.
+
+## What stands in the way
+
+- **The unsplit leader has no room at twice the load.** A quick machine's decision thread runs for 50 to 66% of its time at 260,000 attempts a second, and a slow one's for over 80%. Then the range falls behind, whatever placement does. [A call's cost is flat](floor-of-a-call.md), and the path with no object for each call was not built.
+- **Callers' packets are at their least.** A connection of the fleet has about one call in a frame, so [fewer packets need longer waits](full-io-threads.md).
+- **A fifth of the CPU is the cost of turns,** and longer ones lengthen every wait.
+- **The tunnel and the host take a third or more of each machine,** and the node's threads wait behind them wherever they run.

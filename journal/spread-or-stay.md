@@ -24,7 +24,7 @@ The model is `BusyFleet` at twice the load, with machines that are nearly full b
 |---|---|---|
 | Spread thinly | 1,726 on the one seed that we traced | 3,506; 1,966. In another run the unsplit leader had collapsed before |
 | Give a slice only to a server that stays emptier than the giver | 110 to 116 on four seeds. Two others were overloaded before the split, and had 531 and 643 | 10,617; 541. Then past the deadline; 197. With other work on the call's path, 3,146; 255 |
-| **The same, but a set that applies too much gives one slice to each quick server** | 166 to 264 on those four, and 511 and 531. Mostly eight or nine slices leave | Not run when this was written |
+| **The same, but a set that applies too much gives one slice to each quick server** | 166 to 264 on those four, and 511 and 531. Mostly eight or nine slices leave | 428; 379. Then 1,155; 492. Then 10,289; 692, where it was behind before the split. [These](rig-of-0.9.md#in-turn-with-080) also have cheaper polls |
 | A second crew | Not built. Its servers would have 54,000 frames a second until their other ranges had been copied away | |
 
 At one and a half times the load, the second row took the hot worst second from 4,358 ms to 541, on other machines and with other changes.
