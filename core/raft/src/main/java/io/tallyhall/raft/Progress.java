@@ -236,9 +236,10 @@ final class Progress {
     if (sendingSnapshot || (answers && catchUpTicksLeft > 0)) {
       return Math.min(index, Math.max(matched, snapshotIndex));
     }
-    long needed = Math.max(matched, roundBegin);
-    boolean affordable =
-        needed >= log.base().index() && log.bytesBetween(needed, log.lastIndex()) <= keepBytes;
+    long base = log.base().index();
+    // Until it accepts, a round's beginning is a guess: a former leader often lacks its last entry.
+    long needed = matched == 0 ? Math.min(roundBegin, base) : Math.max(matched, roundBegin);
+    boolean affordable = needed >= base && log.bytesBetween(needed, log.lastIndex()) <= keepBytes;
     return affordable && !needsSnapshot ? Math.min(index, needed) : index;
   }
 

@@ -139,6 +139,27 @@ class ReplicationTest {
   }
 
   @Test
+  void aLeaderThatWasCutOffBeforeItStoredItsLastEntryNeedsNoSnapshot() {
+    group.witnessesTime = true;
+    group.await(() -> !group.raft(1).mustConfirmTime());
+    group.commit(1, "a");
+    group.blocked = envelope -> envelope.to() == 1;
+    group.node(1).propose("b");
+    group.run(20);
+    group.isolate(1);
+    group.run(5_000);
+    TestNode successor = group.awaitLeader();
+    group.commit(successor.id, "c");
+    successor.checkpoint(1_000);
+
+    group.heal();
+    group.run(2_000);
+
+    assertThat(group.node(1).applied).isEqualTo(successor.applied).hasSize(3);
+    assertThat(successor.snapshotsShipped).isZero();
+  }
+
+  @Test
   void aLateSnapshotKeepsAcknowledgedEntriesBeyondIt() {
     awaitHeartbeat();
     group.node(1).propose("a");
