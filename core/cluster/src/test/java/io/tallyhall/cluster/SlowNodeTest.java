@@ -70,6 +70,21 @@ class SlowNodeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 11_000, 12_000, 13_000})
+  void aNodeThatWasCutOffIsNotSlowOnceItIsBack(int cutMillis) {
+    TestNode node = startLoaded(6);
+    cluster.cutOff.add(node);
+    cluster.run(cutMillis);
+
+    cluster.cutOff.clear();
+
+    for (int second = 0; second < 10; second++) {
+      cluster.run(1_000);
+      assertThat(node.cluster.load().slow()).isNull();
+    }
+  }
+
   @Test
   void aBriefDelayMovesNothing() {
     TestNode node = startLoaded(6);

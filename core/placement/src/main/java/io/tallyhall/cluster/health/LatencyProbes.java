@@ -42,6 +42,7 @@ final class LatencyProbes {
 
   private static final class Target {
     boolean waiting;
+    boolean timedOut;
     long sentNanos;
     long slowestNanos;
     NodeLatency latency = NodeLatency.UNKNOWN;
@@ -111,8 +112,9 @@ final class LatencyProbes {
     own = latency;
   }
 
-  Set<Long> peers() {
-    return targets.keySet();
+  /** Such waits say only that the node was cut off, and must not count once it is back. */
+  boolean hearsNobody() {
+    return targets.values().stream().allMatch(target -> target.timedOut);
   }
 
   List<NodeLatency> peerLatencies() {
@@ -160,6 +162,7 @@ final class LatencyProbes {
         TIMEOUT_MILLIS,
         latency -> {
           target.waiting = false;
+          target.timedOut = latency == null;
           target.slowestNanos = Math.max(target.slowestNanos, clock.nanos() - target.sentNanos);
           target.latency = latency == null ? NodeLatency.UNKNOWN : latency;
         });
