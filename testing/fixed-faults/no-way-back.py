@@ -4,11 +4,13 @@ Node2 is silent for 30 s, so its replicas are being rebuilt on node3. Ranges fir
 on as a pair until node3 has a vote. In that moment node1 and node3 are lost for good, and node2
 returns with its disk. The survivors cannot tell whether the lost two had decided something. So each
 charge must be kept, or out of reach in a range that `status` names.
+With CONTROL=1 node3 survives, and `vouch --alone` must then lose nothing.
 """
 
 import time
 
 from fleet import (
+    CONTROL,
     Fleet,
     audit,
     call,
@@ -46,7 +48,7 @@ def pairs():
 deadline = time.time() + 60
 while not (caught := pairs()):
     require(time.time() < deadline, "no range was seen as a pair")
-fleet.kill(1, 3)
+fleet.kill(*([1] if CONTROL else [1, 3]))
 fleet.resume(2)
 say("ranges caught as a pair:", len(caught))
 time.sleep(8)
@@ -63,10 +65,12 @@ for wait in left[:1]:
         ),
     )
 say("status:", dict(waits()))
-found = audit(acknowledged, 0, 8)
-named = {wait["range"] for wait in status()["unavailable"]}
-waiting = sum(range_of[workspace] in named for workspace, _ in acknowledged)
+named = set() if CONTROL else {wait["range"] for wait in status()["unavailable"]}
+waiting = {key: at for key, at in acknowledged.items() if range_of[key[0]] in named}
+others = {key: at for key, at in acknowledged.items() if key not in waiting}
+of_waiting, of_others = audit(waiting, 0, 8), audit(others, 0, 8)
 verdict(
-    f"pairs with no way back: {len(left)} of {len(caught)}; acknowledged charges: {dict(found)}",
-    not set(found) <= {"kept", "out of reach"} or found["out of reach"] > waiting,
+    f"pairs with no way back: {len(left)} of {len(caught)}; "
+    f"charges in ranges that wait: {dict(of_waiting)}; in the others: {dict(of_others)}",
+    (CONTROL and left) or set(of_waiting) - {"kept", "out of reach"} or set(of_others) - {"kept"},
 )

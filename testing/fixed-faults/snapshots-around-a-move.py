@@ -2,12 +2,13 @@
 
 A replica moves between the snapshots, so most of that range's disks are old. The last snapshot is of
 the node that took the replica, and it starts 20 s after the others. Each key from before all
-snapshots must be kept or out of reach, and `status` may be healthy only if all are kept.
+snapshots must be kept or out of reach, and `status` may be healthy only if all are kept. A salvage
+must then bring every one of them back. With CONTROL=1 nothing moves, and all must be kept without it.
 """
 
 import time
 
-from fleet import Fleet, audit, charge_all, limits, status
+from fleet import CONTROL, Fleet, audit, charge_all, limits, status
 from harness import (
     SCRATCH,
     eventually,
@@ -18,6 +19,7 @@ from harness import (
     tallyhall,
     verdict,
 )
+from runbook_kit import BACKUP, command, restore, url
 
 ALL = range(4)
 
@@ -30,11 +32,14 @@ early = [node for node in ALL if f"node{node}" in moving["replicas"]]
 require(len(early) == 3, "the range is moving already")
 (taker,) = set(ALL) - set(early)
 
+if CONTROL:
+    fleet.kill(*ALL)
 for node in early:
     fleet.snapshot(node, SCRATCH / f"copy{node}")
-move = {"range": moving["id"], "from": f"node{early[0]}", "to": f"node{taker}"}
-require(settle("POST", "/v1/admin/move", move)["status"] == "ok", "the replica did not move")
-charge_all("after")
+if not CONTROL:
+    move = {"range": moving["id"], "from": f"node{early[0]}", "to": f"node{taker}"}
+    require(settle("POST", "/v1/admin/move", move)["status"] == "ok", "the replica did not move")
+    charge_all("after")
 fleet.snapshot(taker, SCRATCH / f"copy{taker}")
 fleet.kill(*ALL)
 
@@ -50,5 +55,16 @@ fleet.start(taker)
 eventually(lambda: all(is_healthy("ready", node) for node in ALL), 60)
 state = status(early[0]).get("state")
 found = audit(before, early[0], 8)
-allowed = {"kept"} if state == "healthy" else {"kept", "out of reach"}
-verdict(f"status is {state}; earlier keys: {dict(found)}", not set(found) <= allowed)
+figures = f"status is {state}; earlier keys: {dict(found)}"
+if CONTROL or state == "healthy" or not set(found) <= {"kept", "out of reach"}:
+    verdict(figures, set(found) != {"kept"})
+
+# A salvage refuses folders with different histories, and says to stop one side.
+fleet.kill(taker)
+salvage = command("backup", BACKUP, "--salvage", "--url", url(*early))
+if salvage.returncode != 0:
+    verdict(f"{figures}; the salvage failed: {salvage.stderr}", True)
+fleet.kill(*early)
+restore(fleet, len(ALL), "--accept-guesses")
+salvaged = audit(before, len(ALL))
+verdict(f"{figures}; after a salvage: {dict(salvaged)}", set(salvaged) != {"kept"})

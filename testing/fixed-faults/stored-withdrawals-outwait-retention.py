@@ -4,6 +4,7 @@ A node takes 100 in an outage, and is killed. It starts again once the cluster's
 on, while its own is not. With CONTROL=1 they are 3 hours on.
 """
 
+import hashlib
 import time
 
 from connectors_kit import CONTROL
@@ -32,6 +33,12 @@ time.sleep(10)
 requests.await_ready(1, 2)
 requests.cluster.start(0)
 requests.await_their_end()
-logged = {line.split("key=")[1] for line in requests.cluster.log(0) if "Gave up" in line}
+lines = [line for line in requests.cluster.log(0) if "Gave up" in line]
+logged = {line.split("key=")[1].split()[0] for line in lines}
+keys = {"gate-secret-" + hashlib.sha256(b"%d" % secret).hexdigest() for secret in requests.secrets}
 billed = requests.billed()
-verdict(f"{billed} of 100 are billed, and {len(logged)} logged", billed != len(logged))
+# The keys are forgotten by now, so the cluster cannot say which of them it has refunded.
+verdict(
+    f"{billed} of 100 are billed, and {len(logged & keys)} of their keys logged",
+    logged != (keys if billed else set()) or billed not in (0, len(keys)),
+)

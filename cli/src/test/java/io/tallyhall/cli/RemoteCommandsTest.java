@@ -34,9 +34,7 @@ class RemoteCommandsTest {
   @Test
   void supportFollowsACustomerFromLimitToLookup() throws Exception {
     assertThat(run("limits set acme tokens 5000 --period year").ok()).contains("5,000");
-    // If the leader changes meanwhile, the command's own resend finds it already granted.
-    assertThat(run("grant acme tokens 7 --key invoice-1").ok())
-        .containsPattern("^(already )?granted 7 ");
+    assertThat(run("grant acme tokens 7 --key invoice-1").ok()).startsWith("granted 7 ");
     assertThat(run("grant acme tokens 7 --key invoice-1").ok()).startsWith("already granted");
     cluster.http(1).charge("acme", "k", 1_400).expect(200, "allowed");
     cluster
