@@ -975,3 +975,13 @@ A model that wrote none of these changes checked each diff of a test since d45ad
 
 Three sentences had become weaker than the promises of 0.8.0, and are mended. They concerned the record key, a `lookup` after a restore that lost keys, and a proxy that dies.
 Two differences remain. Estimates are billed at the process's exit and no longer at a close, as above. A purge also waits for a range that is away, which costs time and keeps that range's bills.
+
+## Tests that 0.8.0 had loosened
+
+| Test | What it demands again |
+|---|---|
+| `snapshots-around-a-move` | It had passed with every key out of reach. A salvage must now bring back each one, after the side that moved is stopped. Its control is back. |
+| `no-way-back` | It matches the keys that are out of reach with the ranges that wait, where it had only counted them. Its control, in which a `vouch` loses nothing, is back. |
+| `trial-folder-continues-stopped-cluster` | It has the start with no reboot again. The boot notes then show two old disks, so no range may answer, and `status` must advise a salvage. |
+| `stored-withdrawals-outwait-retention` | It compares the logged keys with those that were charged, and not only their number. |
+| `RemoteCommandsTest` | A first grant must say `granted`, since the command now knows when it has resent. |
