@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alert comes whatever made it true, and one event has one id, also across an upgrade. */
 @ParameterizedClass
@@ -159,14 +158,39 @@ class AlertsFromStateTest {
     assertThat(news()).containsExactly("ann at 80");
   }
 
-  @Test
-  @ExpectedToFail("only the highest percentage that was told is remembered")
-  void aNewThresholdBelowOneThatWasToldIsTold() {
-    begin(MONTHLY.withAlertAt(80), 1_000);
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9})
+  void aNewThresholdBelowOneThatWasToldIsToldOnce(int firstFormat) {
+    rig.clusterFormat = firstFormat;
+    begin(MONTHLY.withAlertAt(30, 80), 1_000);
     charge(850, Party.NONE);
     news();
-    put(MONTHLY.withAlertAt(50, 80), 1_000);
+    rig.clusterFormat = 9;
+    put(MONTHLY.withAlertAt(50, 80, 100), 1_000);
     assertThat(news()).containsExactly("at 50");
+
+    put(MONTHLY.withAlertAt(100), 1_000);
+    put(MONTHLY.withAlertAt(100), 1_200);
+    put(MONTHLY.withAlertAt(30, 50, 80), 1_000);
+    assertThat(news()).containsExactly("at 80");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9})
+  void soIsASubjects(int firstFormat) {
+    LimitSpec each = MONTHLY.withPer(Per.SUBJECT);
+    rig.clusterFormat = firstFormat;
+    begin(each.withAlertAt(30, 80), 1_000);
+    charge(850, ANN);
+    news();
+    rig.clusterFormat = 9;
+    put(each.withAlertAt(50, 80, 100), 1_000);
+    assertThat(news()).containsExactly("ann at 50");
+
+    put(each.withAlertAt(100), 1_000);
+    put(each.withAlertAt(100), 1_200);
+    put(each.withAlertAt(30, 50, 80), 1_000);
+    assertThat(news()).containsExactly("ann at 80");
   }
 
   @Test

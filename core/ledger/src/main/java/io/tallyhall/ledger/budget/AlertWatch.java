@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What has been said of one period of a limit with alerts. Home keeps it until the period is final.
  *
  * @param lookAtMs when home must look at the period even if nothing happens
- * @param toldPercent no threshold up to this is armed
+ * @param toldPercent no threshold above this has been told
  * @param cap the period's limit at the last look
  * @param roseIn the limit set's version when that last rose
  * @param denialsFrom a denial in this version of the limit set or a later one raises an alert
@@ -45,6 +45,7 @@ public record AlertWatch(
    * @param denialRearmings how often a rise has followed a denial
    * @param toldBalance stands for the last alert of a low balance; 0 while the next is armed
    * @param wasHidden see {@link AlertWatch#ofHiddenRow}
+   * @param told null until the list changes in cluster format 9; see {@link AlertWatch#toldOf}
    */
   public record History(
       long takenOver,
@@ -55,9 +56,10 @@ public record AlertWatch(
       @Nullable Uncounted uncounted,
       long toldBalance,
       Uncensused uncensused,
-      boolean wasHidden) {
+      boolean wasHidden,
+      @Nullable ToldThresholds told) {
     private static final History NONE =
-        new History(0, false, null, 0, Denied.NONE, null, 0, Uncensused.NONE, false);
+        new History(0, false, null, 0, Denied.NONE, null, 0, Uncensused.NONE, false, null);
 
     private static final int HANDED_ON = 1;
     private static final int DENIED_FOLLOWS = 2;
@@ -65,6 +67,7 @@ public record AlertWatch(
     private static final int BALANCE_FOLLOWS = 8;
     private static final int UNCENSUSED_FOLLOWS = 16;
     private static final int WAS_HIDDEN = 32;
+    private static final int TOLD_FOLLOWS = 64;
 
     private void write(ByteWriter out) {
       boolean hasDenied = !denied.equals(Denied.NONE);
@@ -72,6 +75,7 @@ public record AlertWatch(
           .u8(
               (handedOn ? HANDED_ON : 0)
                   | (wasHidden ? WAS_HIDDEN : 0)
+                  | (told == null ? 0 : TOLD_FOLLOWS)
                   | (hasDenied ? DENIED_FOLLOWS : 0)
                   | (uncounted == null ? 0 : UNCOUNTED_FOLLOWS)
                   | (toldBalance == 0 ? 0 : BALANCE_FOLLOWS)
@@ -92,6 +96,9 @@ public record AlertWatch(
       if (!uncensused.equals(Uncensused.NONE)) {
         uncensused.write(out);
       }
+      if (told != null) {
+        told.write(out);
+      }
     }
 
     private static History read(ByteReader in) {
@@ -103,7 +110,8 @@ public record AlertWatch(
                   | UNCOUNTED_FOLLOWS
                   | BALANCE_FOLLOWS
                   | UNCENSUSED_FOLLOWS
-                  | WAS_HIDDEN);
+                  | WAS_HIDDEN
+                  | TOLD_FOLLOWS);
       return new History(
           takenOver,
           (flags & HANDED_ON) != 0,
@@ -120,7 +128,8 @@ public record AlertWatch(
                   in.list(from -> from.upTo(LimitExtras.HIGHEST_PERCENT))),
           (flags & BALANCE_FOLLOWS) == 0 ? 0 : in.fixed64(),
           (flags & UNCENSUSED_FOLLOWS) == 0 ? Uncensused.NONE : Uncensused.read(in),
-          (flags & WAS_HIDDEN) != 0);
+          (flags & WAS_HIDDEN) != 0,
+          (flags & TOLD_FOLLOWS) == 0 ? null : ToldThresholds.read(in));
     }
   }
 
@@ -151,12 +160,38 @@ public record AlertWatch(
    */
   public static AlertWatch ofHiddenRow(Budget budget, List<Integer> listAtEnd) {
     return of(budget, Answer.NEVER, 0)
-        .with(new History(0, false, listAtEnd, 0, Denied.NONE, null, 0, Uncensused.NONE, true));
+        .with(
+            new History(0, false, listAtEnd, 0, Denied.NONE, null, 0, Uncensused.NONE, true, null));
   }
 
   /** The percentages by which the period is judged. Without any, it raises no alerts. */
   public List<Integer> percentagesOf(Limit limit) {
     return Objects.requireNonNullElse(history.listAtEnd, limit.spec().extras().watchedAt());
+  }
+
+  /** Until its limit's list changes, those are all of that list up to {@link #toldPercent}. */
+  public ToldThresholds toldOf(List<Integer> percentages) {
+    return history.told == null ? new ToldThresholds(percentages).upTo(toldPercent) : history.told;
+  }
+
+  public AlertWatch with(ToldThresholds told) {
+    return with(
+        new History(
+            history.takenOver,
+            history.handedOn,
+            history.listAtEnd,
+            history.denialRearmings,
+            history.denied,
+            history.uncounted,
+            history.toldBalance,
+            history.uncensused,
+            history.wasHidden,
+            told));
+  }
+
+  /** Once all of that list that the percentage reaches have been told. */
+  public AlertWatch havingTold(int percent, List<Integer> percentages) {
+    return history.told == null ? this : with(history.told.reaching(percent, percentages));
   }
 
   /** For a period that has ended, since that limit may get another list. */
@@ -175,7 +210,8 @@ public record AlertWatch(
             history.uncounted,
             history.toldBalance,
             history.uncensused,
-            history.wasHidden));
+            history.wasHidden,
+            history.told));
   }
 
   public AlertWatch handedOn() {
@@ -189,7 +225,8 @@ public record AlertWatch(
             history.uncounted,
             history.toldBalance,
             history.uncensused,
-            history.wasHidden));
+            history.wasHidden,
+            history.told));
   }
 
   /** Goes on from what was said of the same period under the limit that this one replaces. */
@@ -211,7 +248,8 @@ public record AlertWatch(
             null,
             old.history.toldBalance,
             Uncensused.NONE,
-            false));
+            false,
+            null));
   }
 
   /** For a limit that comes back, and whose own denials must not be told again. */
@@ -238,7 +276,8 @@ public record AlertWatch(
             history.uncounted,
             history.toldBalance,
             history.uncensused,
-            history.wasHidden));
+            history.wasHidden,
+            history.told));
   }
 
   public AlertWatch with(@Nullable Uncounted raise) {
@@ -252,7 +291,8 @@ public record AlertWatch(
             raise,
             history.toldBalance,
             history.uncensused,
-            history.wasHidden));
+            history.wasHidden,
+            history.told));
   }
 
   public AlertWatch withToldBalance(long told) {
@@ -266,7 +306,8 @@ public record AlertWatch(
             history.uncounted,
             told,
             history.uncensused,
-            history.wasHidden));
+            history.wasHidden,
+            history.told));
   }
 
   public AlertWatch with(Uncensused other) {
@@ -282,7 +323,8 @@ public record AlertWatch(
                 history.uncounted,
                 history.toldBalance,
                 other,
-                history.wasHidden));
+                history.wasHidden,
+                history.told));
   }
 
   private AlertWatch with(History other) {
@@ -323,7 +365,7 @@ public record AlertWatch(
         roseIn,
         denialsFrom,
         rearmings + (percent < toldPercent ? 1 : 0),
-        history);
+        history.told == null ? history : with(history.told.upTo(percent)).history);
   }
 
   /** A census may bring word of a denial only after the limit has risen again. */
@@ -352,7 +394,8 @@ public record AlertWatch(
             history.uncounted,
             history.toldBalance,
             history.uncensused,
-            history.wasHidden));
+            history.wasHidden,
+            history.told));
   }
 
   void write(ByteWriter out) {

@@ -16,6 +16,7 @@ import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.ledger.budget.Denials;
 import io.tallyhall.ledger.budget.Evidence;
 import io.tallyhall.ledger.budget.Refunded;
+import io.tallyhall.ledger.budget.ToldThresholds;
 import io.tallyhall.ledger.budget.Uncensused;
 import io.tallyhall.ledger.budget.Uncensused.ArmedBalance;
 import io.tallyhall.ledger.budget.UsageRows;
@@ -92,6 +93,23 @@ public class AlertRules {
     }
   }
 
+  /** Before that limit is put, since its new list may have a percentage below one that is told. */
+  static void keepToldThresholds(Account home, Limit put) {
+    Limit before = home.limitSet().find(put.name(), put.spec());
+    if (before != null && !before.spec().extras().alertAt().equals(put.spec().extras().alertAt())) {
+      replace(
+          home,
+          home.alerts().watches().stream()
+              .filter(watch -> watch.budget().limit() == put.id() && watch.toldPercent() > 0)
+              .map(watch -> watch.with(toldIn(home, watch)))
+              .toList());
+    }
+  }
+
+  private static ToldThresholds toldIn(Account home, AlertWatch watch) {
+    return watch.toldOf(watch.percentagesOf(home.limitSet().limit(watch.budget().limit())));
+  }
+
   /** Before that limit is put again. See {@link AlertWatch#ofHiddenRow}. */
   static void watchHiddenRow(Account home, Limit put, long nowMs) {
     Limit deleted = home.limitSet().find(put.name(), put.spec());
@@ -142,8 +160,10 @@ public class AlertRules {
     long takenOver = old.history().takenOver() + home.peek(from).taken() - home.peek(to).taken();
     AlertWatch own = watchOf(home, to);
     AlertWatch next = own.after(old, Math.clamp(takenOver, 0, Rules.MAX_AMOUNT));
-    replace(
-        home, List.of(old.handedOn(), ledger.usesFormat9() ? next.withDenialsToldIn(own) : next));
+    if (ledger.usesFormat9()) {
+      next = next.withDenialsToldIn(own).with(toldIn(home, own).plus(toldIn(home, old)));
+    }
+    replace(home, List.of(old.handedOn(), next));
   }
 
   /** A new one, if there is none. */
@@ -480,13 +500,17 @@ public class AlertRules {
         AlertGauge.percentOf(withTakenOver(watch, raise.cap()), ledger, home, watch, work);
     int told = watch.toldPercent();
     for (int threshold : raise.percentages()) {
-      if (told < threshold && threshold <= percent) {
+      if (threshold <= percent && !watch.toldOf(raise.percentages()).has(threshold)) {
         LimitUsage row = UsageRows.before(raise.cap(), work, home, count.budget(), count.sum());
         raise(Alert.Type.THRESHOLD, threshold, watch.rearmings(), limit, row);
-        told = threshold;
+        told = Math.max(told, threshold);
       }
     }
-    AlertWatch judged = watch.withToldPercent(told).with((AlertWatch.Uncounted) null);
+    AlertWatch judged =
+        watch
+            .havingTold(percent, raise.percentages())
+            .withToldPercent(told)
+            .with((AlertWatch.Uncounted) null);
     Uncensused notes = watch.history().uncensused();
     return notes.beforeChange() == null
         ? judged
@@ -517,13 +541,16 @@ public class AlertRules {
   }
 
   private AlertWatch tellThresholds(
-      AlertWatch watch, Limit limit, LimitUsage row, int percent, long version) {
-    int reached = reached(limit, watch, percent);
-    for (int threshold : watch.percentagesOf(limit)) {
-      if (watch.toldPercent() < threshold && threshold <= reached) {
-        raise(Alert.Type.THRESHOLD, threshold, watch.rearmings(), limit, row);
+      AlertWatch before, Limit limit, LimitUsage row, int percent, long version) {
+    List<Integer> percentages = before.percentagesOf(limit);
+    int reached = reached(limit, before, percent);
+    ToldThresholds told = before.toldOf(percentages);
+    for (int threshold : percentages) {
+      if (threshold <= reached && !told.has(threshold)) {
+        raise(Alert.Type.THRESHOLD, threshold, before.rearmings(), limit, row);
       }
     }
+    AlertWatch watch = before.havingTold(reached, percentages);
     if (reached > watch.toldPercent()) {
       return watch.withToldPercent(reached);
     } else if (version < watch.roseIn()

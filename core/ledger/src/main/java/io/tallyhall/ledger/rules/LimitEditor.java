@@ -82,6 +82,9 @@ public class LimitEditor {
 
   /** Returns the limit as it is to be put. */
   protected Limit prepare(Limit limit, Period current) {
+    if (ledger.usesFormat9()) {
+      AlertRules.keepToldThresholds(account, limit);
+    }
     AlertRules.keepListsOfEndedPeriods(ledger, account, limit);
     if (ledger.usesFormat9()) {
       AlertRules.watchHiddenRow(account, limit, ledger.timeMs());

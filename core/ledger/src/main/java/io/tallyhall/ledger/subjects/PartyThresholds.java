@@ -7,6 +7,7 @@ import io.tallyhall.api.LimitExtras;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.ToldThresholds;
 import io.tallyhall.ledger.limits.AlertPast.Stint;
 import io.tallyhall.ledger.limits.LifeDate;
 import io.tallyhall.ledger.limits.Limit;
@@ -51,13 +52,13 @@ public final class PartyThresholds {
     Counter counter = row.find(limit.id(), periodEndMs);
     long size = row.size(limit, periodEndMs);
     long before = row.unrefundedWork(limit, periodEndMs);
-    int told = percentOf(before, size);
-    if (counter != null && counter.told != null) {
-      told = Math.min(told, counter.told.percent());
-    }
+    Told told = counter == null ? null : counter.told;
     int due = 0;
     for (int threshold : limit.spec().extras().alertAt()) {
-      due += told < threshold && threshold <= percentOf(before + work, size) ? 1 : 0;
+      boolean isTold =
+          threshold <= percentOf(before, size)
+              && (told == null || told.thresholds().has(threshold));
+      due += !isTold && threshold <= percentOf(before + work, size) ? 1 : 0;
     }
     return due;
   }
@@ -120,7 +121,7 @@ public final class PartyThresholds {
       }
     }
     Told told = requireNonNull(counter.told);
-    counter.told = new Told(told.percent(), told.rearmings(), limit.alertPast().lastVersion());
+    counter.told = new Told(told.thresholds(), told.rearmings(), limit.alertPast().lastVersion());
   }
 
   /** A change of an override judges the row first, so the latest is the one that applied. */
@@ -140,13 +141,13 @@ public final class PartyThresholds {
    * Its limit had no alerts when it was last met, or that was before cluster format 9. Its bills
    * have then told what it had reached by the terms until the limit's first change.
    */
-  private int toldWithoutAMark(Limit limit, Counter counter) {
+  private ToldThresholds toldWithoutAMark(Limit limit, Counter counter) {
     List<Stint> stints = limit.alertPast().stints();
     long size =
         stints.isEmpty() || counter.endMs <= stints.getFirst().changedAtMs()
             ? row.size(limit, counter.endMs)
             : sizeIn(stints.getFirst());
-    return highestUpTo(
+    return ToldThresholds.NONE.reaching(
         percentOf(row.repaid(counter, limit, size), limit, size),
         stints.isEmpty() ? limit.spec().extras().alertAt() : stints.getFirst().alertAt());
   }
@@ -167,27 +168,27 @@ public final class PartyThresholds {
       Counter counter, Counter then, Limit limit, Period period, long size, List<Integer> alertAt) {
     Told told = requireNonNull(counter.told);
     int percent = percentOf(then, limit, size);
-    int reached = highestUpTo(percent, alertAt);
-    if (percent < told.percent()) {
-      counter.told = new Told(percent, told.rearmings() + 1, told.stint());
-      hasNews = true;
-    } else if (reached > told.percent()) {
-      counter.told = new Told(reached, told.rearmings(), told.stint());
-      hasNews = true;
-      alertAt.stream()
-          .filter(threshold -> told.percent() < threshold && threshold <= reached)
-          .forEach(
-              threshold ->
-                  raised.add(
-                      new Alert(
-                          idOf(limit, period, told.rearmings(), threshold),
-                          Alert.Type.THRESHOLD,
-                          nowMs,
-                          workspace,
-                          threshold,
-                          row.usage(then, size, limit, period, nowMs, Undecided.NOTHING, false),
-                          party.upTo(limit.spec().per()),
-                          0)));
+    ToldThresholds kept = told.thresholds().upTo(percent);
+    ToldThresholds reached = kept.reaching(percent, alertAt);
+    if (reached.equals(told.thresholds())) {
+      return;
+    }
+    long rearmings = told.rearmings() + (kept.equals(told.thresholds()) ? 0 : 1);
+    counter.told = new Told(reached, rearmings, told.stint());
+    hasNews = true;
+    for (int threshold : reached.percentages()) {
+      if (!kept.has(threshold)) {
+        raised.add(
+            new Alert(
+                idOf(limit, period, rearmings, threshold),
+                Alert.Type.THRESHOLD,
+                nowMs,
+                workspace,
+                threshold,
+                row.usage(then, size, limit, period, nowMs, Undecided.NOTHING, false),
+                party.upTo(limit.spec().per()),
+                0));
+      }
     }
   }
 
@@ -203,14 +204,6 @@ public final class PartyThresholds {
       return work <= 0 ? 0 : LimitExtras.HIGHEST_PERCENT;
     }
     return (int) Math.min(work * 100 / cap, LimitExtras.HIGHEST_PERCENT);
-  }
-
-  private static int highestUpTo(int percent, List<Integer> alertAt) {
-    int highest = 0;
-    for (int i = 0; i < alertAt.size() && alertAt.get(i) <= percent; i++) {
-      highest = alertAt.get(i);
-    }
-    return highest;
   }
 
   /** It lies beside the row. */
