@@ -10,7 +10,6 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 ### Bills and answers
 
 - The upgrade's history check failed once in CI, in a row that is not known, and passed in every later run. ([story](upgrade-check-failed-once.md))
-- By reading, a split workspace's `low_balance` after a limit's deletion may count holds that ended just after it.
 - A final row's `credit_left` or `credit_expired` can be off beside a hold that outlasts a whole later period, an expiry in an unreadable period, or refunded room before a replacement. ([story](what-paid.md))
 - A hold does not grow after a whole workspace's soft limit has turned hard.
 - A denied charge in a split workspace can name the subject's limit although the workspace's resets later.

@@ -10,7 +10,10 @@
 
 **Cost.** An outage can end with a `low_balance` for each of up to 40 periods, and a receiver that tops up for each would pay as often. It would also have got them all if it had been down itself. A split workspace's counter takes a few more bytes for such work.
 
-**What stays.** An idle period can be low only if the limit's size is under `alert_below`. It is still not told if a waiting change applies before the period is watched, or if a wallet with rollover or ended credit passes over it. That was 3 of 1,200 random histories.
-Judging such a period by its size alone sent false alerts beside rollover, which is worse. Carrying the old amount past a waiting change still missed the change's own period, and was dropped.
+**Beside a change or a wallet.** That first fix missed a period if a change applied before the period was watched, or if a wallet passed over it or came to rest in it. Judging such a period by its size alone sent false alerts beside rollover.
+Now the leader opens an outage's periods ahead of any change, and apply watches them before it makes the change (`WatchChain.watchMissedPeriods`). Those after a waiting change get its terms once it is made. The wallet of a limit with `alert_below` does not rest until it has reached the present.
 
-**Tests.** Two cases of `AlertsFromStateTest`. The reference of `AlertsAgainstReferenceTest` now demands every period's alert, and two of its stories are expected to fail.
+**After a deletion.** A split workspace also sent a false alert for a hold that was committed just after its limit was deleted. Holders now note that work as late too.
+If the limit is put again in the same period, that sum is still left out of the period's last census. So a balance that turns low only after the last census of the running period, and by less than that sum, is not told.
+
+**Tests.** Two cases of `AlertsFromStateTest`, and three stories of `AlertsAgainstReferenceTest`. Its random histories also run with an `alert_below` eight times as high, where most idle periods are low.

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random histories raise the alerts that the reference says, each under an id of its own. The
@@ -43,7 +42,13 @@ class AlertsAgainstReferenceTest {
 
   @Test
   void theMixAgrees() {
-    compare(mix(), 1);
+    compare(mix(), 1, 1);
+  }
+
+  /** Then even a period without work sends {@code low_balance}. */
+  @Test
+  void soDoesItWhereSizesAreBelowTheAlert() {
+    compare(mix(), 1, 8);
   }
 
   /** The same history is played again in the same month. A month would follow an anchor. */
@@ -51,7 +56,7 @@ class AlertsAgainstReferenceTest {
   void aPurgedWorkspaceGetsNewIds() {
     Set<Ingredient> mix = mix();
     mix.remove(Ingredient.ANCHORS);
-    compare(mix, 2);
+    compare(mix, 2, 1);
   }
 
   @ParameterizedTest
@@ -97,32 +102,24 @@ class AlertsAgainstReferenceTest {
         """
         change to plan [tokens 900/1h]; SPLIT; charge k3 800; put tokens 200/1h below 400
         wait until 04:10, DOWN
+        """,
+        """
+        change to plan [users 2090/1h each]; change to plan [tokens 340/1h] from 05:50
+        put tokens 160/1h below 200; wait until 06:30, DOWN
+        """,
+        """
+        change to plan [tokens 0/2h]; grant g1 360 on tokens expires 00:50
+        change to plan [tokens 40/2h below 50]; wait until 04:00, HOME_AWAY
+        """,
+        """
+        change to plan [cap 1800/1h below 1600]; SPLIT; reserve k1 100 until 01:00; record k2 200
+        delete the workspace; commit k1 200
         """
       })
   void aStoryThatOnceDifferedAgrees(String story) {
     for (Per level : List.of(Per.SUBJECT, Per.MEMBER)) {
       assertThat(differences(Stories.read(story), level, 1)).isEmpty();
     }
-  }
-
-  @Test
-  @ExpectedToFail("the change applies before those periods are watched")
-  void idlePeriodsBeforeAWaitingChangeTellTheirLowBalance() {
-    aStoryThatOnceDifferedAgrees(
-        """
-        change to plan [users 2090/1h each]; change to plan [tokens 340/1h] from 05:50
-        put tokens 160/1h below 200; wait until 06:30, DOWN
-        """);
-  }
-
-  @Test
-  @ExpectedToFail("a wallet passes over idle periods that change nothing in it")
-  void idlePeriodsAfterTheEndOfCreditTellTheirLowBalance() {
-    aStoryThatOnceDifferedAgrees(
-        """
-        change to plan [tokens 0/2h]; grant g1 360 on tokens expires 00:50
-        change to plan [tokens 40/2h below 50]; wait until 04:00, HOME_AWAY
-        """);
   }
 
   @Test
@@ -136,11 +133,13 @@ class AlertsAgainstReferenceTest {
         AgainstReferenceTest.ingredients(System.getProperty("without", "")));
   }
 
-  private static void compare(Set<Ingredient> mix, int lives) {
+  private static void compare(Set<Ingredient> mix, int lives, int belowTimes) {
     List<Long> failed =
         LongStream.range(FIRST_SEED, FIRST_SEED + HISTORIES / lives / lives)
             .filter(
-                seed -> !differences(AlertHistories.of(seed, mix), levelOf(seed), lives).isEmpty())
+                seed ->
+                    !differences(AlertHistories.of(seed, mix, belowTimes), levelOf(seed), lives)
+                        .isEmpty())
             .boxed()
             .toList();
     if (!failed.isEmpty()) {
@@ -154,7 +153,7 @@ class AlertsAgainstReferenceTest {
                       "Seed "
                           + seed
                           + ": "
-                          + story(AlertHistories.of(seed, mix), levelOf(seed), lives))
+                          + story(AlertHistories.of(seed, mix, belowTimes), levelOf(seed), lives))
               .collect(Collectors.joining("\n")));
     }
   }

@@ -247,13 +247,17 @@ class BoundedEntriesTest {
         });
   }
 
-  @Test
-  void soAreTheIdlePeriodsOfManyLimits() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000_000})
+  void soAreTheIdlePeriodsOfManyLimits(long alertBelow) {
     Steps.counting(
         () -> {
           Rig rig = new Rig();
           LimitSpec saving =
-              LimitSpec.of("tokens", PeriodKind.MINUTE).withRollover(1_000_000).withAlertAt(50);
+              LimitSpec.of("tokens", PeriodKind.MINUTE)
+                  .withRollover(1_000_000)
+                  .withAlertAt(50)
+                  .withAlertBelow(alertBelow);
           for (int i = 0; i < 24; i++) {
             rig.ask(new Request.PutLimit(SHOP, "l" + i, saving, 100, null, 0));
           }

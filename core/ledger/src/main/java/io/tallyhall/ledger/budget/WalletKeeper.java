@@ -304,7 +304,8 @@ public final class WalletKeeper {
     CounterKey current = wallet.outlook().current();
     if (schedule.mayRest
         && wallet.outlook().hasOnlyASize()
-        && (current != null || heir() == null)) {
+        && (current != null || heir() == null)
+        && !hasPastBalancesToShow(current)) {
       rest(current);
     }
     announce(rose);
@@ -315,6 +316,14 @@ public final class WalletKeeper {
         && schedule.reachedMs < current.periodEndMs()) {
       Alerts.followLateChange(home, current.limit(), current.periodEndMs() - 1, entryMs);
     }
+  }
+
+  /** After an outage, only its steps through the periods that have ended show their balances. */
+  private boolean hasPastBalancesToShow(@Nullable CounterKey current) {
+    return wallet.usesFormat9()
+        && current != null
+        && current.periodEndMs() <= entryMs
+        && home.limitSet().limit(current.limit()).tellsItsBalance();
   }
 
   private void conform(Statement statement, long size) {

@@ -288,11 +288,15 @@ public record Wallets(Account account) {
         : Answer.NEVER;
   }
 
-  /** If not, a period of that limit that nobody has opened changes nothing in its open wallet. */
+  /**
+   * If not, a period of that limit that nobody has opened changes nothing in its open wallet, and
+   * sends no alert.
+   */
   public boolean needsIdlePeriods(Limit live) {
     Outlook outlook = wallet(live.id()).outlook();
     return (live.size() > 0 && outlook.rollsOverBelow(live.spec().extras().rollover()))
-        || outlook.hasCreditToTellOf();
+        || outlook.hasCreditToTellOf()
+        || (live.size() > 0 && live.tellsItsBalance() && wallet(live.id()).usesFormat9());
   }
 
   boolean isInOpenSpan(int limit, Allotment pool, long keyMs) {

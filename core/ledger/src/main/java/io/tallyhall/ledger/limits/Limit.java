@@ -311,6 +311,10 @@ public record Limit(
     return switchesMs().reduce(createdAtMs, Math::max);
   }
 
+  public boolean tellsItsBalance() {
+    return spec.extras().lowBalance() > 0;
+  }
+
   /** {@link Answer#NEVER} unless the time of its deletion is known. */
   public long liveUntilMs() {
     return pauses.isOngoing() ? lastSwitchMs() : Answer.NEVER;

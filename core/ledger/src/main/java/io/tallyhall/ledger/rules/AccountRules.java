@@ -59,6 +59,9 @@ final class AccountRules {
     }
     if (before != null && isAChange(command)) {
       bringWalletsToFormat9(before);
+      if (ledger.usesFormat9() && before.isHome() && before.hasAlerts()) {
+        WatchChain.watchMissedPeriods(ledger, before);
+      }
     }
     int forgotten = before == null ? 0 : before.limitSet().forgottenLimits();
     Outcome outcome = applyHere(command);
@@ -285,7 +288,10 @@ final class AccountRules {
             accounts.edit(home).order().announce();
           }
           if (hasWaited && outcome instanceof Outcome.Changed) {
-            new PastLooks(ledger).atAll(home, ledger.timeMs());
+            home = new PastLooks(ledger).atAll(home, ledger.timeMs());
+            if (ledger.usesFormat9()) {
+              WatchChain.armPeriodsAfter(ledger.timeMs(), ledger, home);
+            }
           }
           return outcome;
         });

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toCollection;
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
+import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Periods;
@@ -63,6 +64,40 @@ public final class WatchChain {
   }
 
   /**
+   * From cluster format 9, ahead of a change or a wallet's step. Those must find the periods of an
+   * outage watched, since they hide the terms and the balance that each one had.
+   */
+  static void watchMissedPeriods(LedgerState ledger, Account account) {
+    List<AlertWatch> known =
+        account.alerts().watches().stream()
+            .filter(it -> account.limitSet().limit(it.budget().limit()).tellsItsBalance())
+            .filter(it -> account.has(it.budget()))
+            .toList();
+    List<AlertWatch> all = new WatchChain(ledger, account, known, ledger.timeMs()).watches();
+    if (all.size() > known.size()) {
+      replace(ledger, account, all.subList(known.size(), all.size()));
+    }
+  }
+
+  /** After a waiting change, the periods that have passed since its instant have their terms. */
+  static void armPeriodsAfter(long changedAtMs, LedgerState ledger, Account home) {
+    List<AlertWatch> later =
+        home.alerts().watches().stream()
+            .filter(it -> home.has(it.budget()) && changedAtMs <= it.budget().periodStartMs())
+            .filter(it -> endOf(home, it) <= ledger.entryTimeMs())
+            .map(it -> withItsBalance(home, home.limitSet().limit(it.budget().limit()), it))
+            .toList();
+    if (!later.isEmpty()) {
+      replace(ledger, home, later);
+    }
+  }
+
+  private static void replace(LedgerState ledger, Account account, List<AlertWatch> watches) {
+    Account home = ledger.accounts().edit(account);
+    home.setAlerts(home.alerts().plus(new Alerts(watches, List.of())));
+  }
+
+  /**
    * No look met that period while it ran. Beside credit, only its wallet's step knows the balance.
    */
   private static AlertWatch withItsBalance(Account home, Limit limit, AlertWatch missed) {
@@ -73,7 +108,7 @@ public final class WatchChain {
         || size >= below
         || !limit.wasLiveIn(pool.period())
         || limit.spec().extras().rollover() > 0
-        || home.wallets().haveCredit(limit.name())
+        || home.wallets().openFor(limit) != null
         || home.changeDueAtMs() <= pool.period().startMs()) {
       return missed;
     }

@@ -3,10 +3,8 @@ package io.tallyhall.range.calls;
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.command.AlertCommand;
-import io.tallyhall.ledger.rules.WatchChain;
 import io.tallyhall.ledger.state.Accounts;
 import io.tallyhall.ledger.state.AlertTimes;
 import io.tallyhall.range.leader.AlertLine;
@@ -129,13 +127,7 @@ public final class AlertSweeper {
 
   private void look(Account account) {
     term.periods().openWatched(account);
-    for (AlertWatch watch : account.alerts().watches()) {
-      if (WatchChain.lacksItsNextPeriod(term.ledger(), account, watch, term.time().nowMs())) {
-        term.periods()
-            .openReadableSince(
-                account, watch.budget().limit(), WatchChain.resumesAtMs(account, watch));
-      }
-    }
+    term.periods().openMissed(term.ledger(), account, _ -> true);
     Position slot = account.slot();
     if (account.alerts().watches().stream()
             .anyMatch(watch -> watch.lookAtMs() <= term.time().nowMs())

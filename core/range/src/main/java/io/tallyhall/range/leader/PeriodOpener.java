@@ -4,15 +4,19 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.rules.WatchChain;
+import io.tallyhall.ledger.state.LedgerState;
 import io.tallyhall.range.periods.NodeCalendar;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +75,26 @@ public final class PeriodOpener {
     }
   }
 
+  /** Ahead of a change, which would hide their balances. A wallet's steps open their own. */
+  public void openMissedBalances(LedgerState ledger, Account account) {
+    if (ledger.usesFormat9()) {
+      openMissed(
+          ledger, account, it -> it.tellsItsBalance() && account.wallets().openFor(it) == null);
+    }
+  }
+
+  /** Those limits' periods that have passed unwatched in an outage. */
+  public void openMissed(LedgerState ledger, Account account, Predicate<Limit> wanted) {
+    for (AlertWatch watch : account.alerts().watches()) {
+      if (wanted.test(account.limitSet().limit(watch.budget().limit()))
+          && WatchChain.lacksItsNextPeriod(ledger, account, watch, time.nowMs())) {
+        openReadableSince(account, watch.budget().limit(), WatchChain.resumesAtMs(account, watch));
+      }
+    }
+  }
+
   /** The periods from that instant until now, as far back as they can be read. */
-  public void openReadableSince(Account account, int limit, long sinceMs) {
+  private void openReadableSince(Account account, int limit, long sinceMs) {
     long atMs = time.nowMs();
     for (int left = Periods.READABLE; left > 0 && atMs >= sinceMs; left--) {
       Period period = find(account, limit, atMs);

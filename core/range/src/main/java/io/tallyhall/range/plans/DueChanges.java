@@ -150,6 +150,8 @@ final class DueChanges {
       if (account.hasOnlyWalletsDue(term.time().nowMs())) {
         // The wallets' step then raises the alerts too, which spares them a turn of their own.
         term.periods().openWatched(account);
+      } else {
+        term.periods().openMissedBalances(term.ledger(), account);
       }
       logEvents(account);
     }
