@@ -23,11 +23,13 @@ No fix keeps all the promises. Take a deleted limit of 100, and a hold that grow
 **Tests.** `ReportTest.aHoldGrowsOnOneMeterAfterItsOtherHasLostItsLimit`. `aDeletedLimitBindsTheHoldsThatItAdmittedAndNoOthers` asserts what the manual now says of a deleted limit.
 A second model tried to let such a hold grow on its live limits alone. Its work would then be overage on the deleted limit's invoice, although `"grown": true` says that it has room. Growing it there too would break P5 for a limit that can be put again.
 
-**A third case, mended in 0.9.0.** A model found that a new anchor stopped every open stream, since it replaces the limits and the new ones had admitted no hold. From format 9 a hold grows if each live limit either admitted it or goes on from one that did (`Rulebook.standsFor`). The two share one size, so the growth comes off both. A hold on a soft limit that has turned hard still does not grow, because nothing would bound it.
+**A third case, mended in 0.9.0.** A model found that a new anchor stopped every open stream, since it replaces the limits and the new ones had admitted no hold. From format 9 a hold grows if each live limit either admitted it or goes on from one that did (`Rulebook.standsFor`). The two share one size, so the growth comes off both.
 The tests are `WalletStoriesTest.aHoldGrowsAfterANewAnchorIntoWhatTheNewLimitHasLeft`, its twin in `SubjectsAcrossChangesTest`, the reference, and `upgrade-stops-a-stream-that-fits.py`.
 
 **A fourth, also mended in 0.9.0.** After an upgrade with a new anchor, a hold could grow only into what the old limit had left. From format 9 a growth first lets the replaced period reach all that its successor has left, so that its row's `limit` rises. A period with overage gets no such room, since its bill would then depend on a growth. Subjects' counters already went by the successor. The test is `WalletStoriesTest.aHoldGrowsAfterAnUpgradeBeyondWhatTheOldLimitHad`.
 
 The reference then found that the third fix had let a subject's hold grow without bound once its soft limit turned hard. Such a growth is now judged by the hard limit (`ReferenceStoriesTest.aSubjectsHoldGrowsOnlyIntoTheRoomOfALimitThatHasTurnedHard`).
 
-**Still open.** A deleted limit, a limit that was put on the meter later, and a whole workspace's soft limit that has turned hard. All need a hold with a size for each limit, which its record, refunds and restores would have to follow. `ReportTest` has three tests that are expected to fail. A suspended workspace denies a reserve that fits, so it is right to refuse a growth too.
+**A fifth.** A hold on a whole workspace's soft limit did not grow once that had turned hard, because nothing bounded it. Their wallet now judges the growth as it would for a hard limit (`ClaimJudge.boundingGrowth`), and lends it what the successor has left. The test is `ReportTest.aHoldGrowsIntoWhatIsLeftOnceItsSoftLimitHasTurnedHard`, and the reference has the rule.
+
+**Still open.** A deleted limit, and a limit that was put on the meter later. Both need a hold with a size for each limit, which its record, refunds and restores would have to follow. `ReportTest` has two tests that are expected to fail. A suspended workspace denies a reserve that fits, so it is right to refuse a growth too.

@@ -367,17 +367,23 @@ class ReportTest {
     assertThat(grow(20)).isTrue();
   }
 
-  @Test
-  @ExpectedToFail("Nothing would bound the growth on the soft limit that admitted the hold")
-  void aHoldGrowsOnceItsSoftLimitHasTurnedHard() {
-    rig = new Rig();
-    key = "stream";
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aHoldGrowsIntoWhatIsLeftOnceItsSoftLimitHasTurnedHard(int ways) {
+    rig = Rig.withLimit(1_000, ways);
+    key = rig.keyIn(ways - 1);
     LimitSpec hard = LimitSpec.of("tokens", PeriodKind.DAY);
     rig.ask(new Request.PutLimit(SHOP, "cap", hard.withSoft(true), 100, null, 0));
     rig.reserve(key, 10, 60_000);
     rig.ask(new Request.DeleteLimit(SHOP, "cap", null, 0));
-    PlansTest.decided(rig, new Request.PutLimit(SHOP, "cap", hard, 100, null, 0));
-    assertThat(grow(20)).isTrue();
+    PlansTest.decided(rig, new Request.PutLimit(SHOP, "cap", hard, 300, null, 0));
+    PlansTest.decided(rig, Decide.charge(SHOP, "other", tokens(50)));
+
+    assertThat(List.of(20L, 251L, 240L)).map(this::grow).containsExactly(true, false, true);
+    assertThat(List.of(11L, 10L))
+        .map(it -> PlansTest.decided(rig, Decide.charge(SHOP, "k" + it, tokens(it))).status())
+        .containsExactly(Status.DENIED, Status.ALLOWED);
+    rig.assertSound();
   }
 
   private Boolean grow(long size) {

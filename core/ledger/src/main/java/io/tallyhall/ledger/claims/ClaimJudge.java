@@ -11,6 +11,7 @@ import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.budget.WalletRoute;
 import io.tallyhall.ledger.limits.Blame;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.Arrays;
 import java.util.List;
@@ -135,6 +136,37 @@ public final class ClaimJudge {
       unknown |= shortfall == LimitKind.UNKNOWN;
     }
     return unknown ? Verdict.AGAIN : verdict;
+  }
+
+  /**
+   * From cluster format 9: what is left of that verdict on a growth, if a soft limit has turned
+   * hard since it admitted the hold. Their wallet knows what the two have left.
+   */
+  public static Verdict boundingGrowth(
+      Account account, Needs needs, Evidence evidence, Verdict verdict, long nowMs) {
+    for (int i = 0; verdict.kind() == Verdict.Kind.GRANTED && i < needs.lineCount(); i++) {
+      int limit = needs.limit(i);
+      long more = needs.asked(account, i);
+      if (more > 0 && hasTurnedHard(account, limit)) {
+        Allotment own = account.peek(limit, needs.timeMs());
+        WalletRoute route = needs.route(account, i, nowMs);
+        if (route != WalletRoute.BY_WALLET) {
+          return deniedBy(i);
+        } else if (account.wallets().free(route, Use.GROW, limit, own) < more) {
+          return evidence.room(account, limit, own) <= own.free() ? deniedBy(i) : Verdict.AGAIN;
+        }
+      }
+    }
+    return verdict;
+  }
+
+  private static boolean hasTurnedHard(Account account, int id) {
+    Limit admitting = account.limitSet().limit(id);
+    Limit live = account.limitSet().live(admitting.name());
+    return live != null
+        && account.kind(id).isSoft()
+        && !account.kind(live.id()).isSoft()
+        && admitting.spec().sharesItsSizeWith(live.spec());
   }
 
   /** Away from home only a proof denies, and there is none while a wallet may add to the cap. */

@@ -196,6 +196,9 @@ record ClaimCommands(
     }
     Evidence evidence = grounds.at(timeMs);
     Verdict verdict = ClaimJudge.decide(home, claim, evidence, rules.blame(ledger), timeMs);
+    if (claim.kind() == Claim.Kind.GROWTH && ledger.usesFormat9()) {
+      verdict = ClaimJudge.boundingGrowth(home, claim, evidence, verdict, timeMs);
+    }
     if (ledger.usesFormat8()) {
       verdict = ClaimJudge.boundingSoftHolds(home, claim, evidence, verdict);
     }

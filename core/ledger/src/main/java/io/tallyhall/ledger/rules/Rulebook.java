@@ -5,7 +5,6 @@ import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AccountShares;
 import io.tallyhall.ledger.budget.Allotment;
-import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.ResizeRule;
@@ -119,9 +118,7 @@ public class Rulebook implements Edition {
   public boolean standsFor(Limit admitting, Limit live) {
     return admitting.id() == live.id()
         || (admitting.name().equals(live.name())
-            && admitting.spec().sharesItsSizeWith(live.spec())
-            // Nothing would bound the growth on a soft one.
-            && (LimitKind.of(live.spec()).isSoft() || !LimitKind.of(admitting.spec()).isSoft()));
+            && admitting.spec().sharesItsSizeWith(live.spec()));
   }
 
   /** Of a commit beyond its hold. */

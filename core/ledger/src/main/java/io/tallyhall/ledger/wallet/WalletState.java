@@ -206,7 +206,7 @@ final class WalletState {
     if (usesFormat9
         && heir != null
         && !period.isCurrent()
-        && !period.soft
+        && !(period.soft && heir.soft)
         && period.size.equals(heir.size)
         && period.debt() == 0) {
       room(heir, Long.MAX_VALUE)

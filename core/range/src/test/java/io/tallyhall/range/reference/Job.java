@@ -157,22 +157,26 @@ final class Job {
         && !limits.live().isEmpty()
         && limits.live().stream().allMatch(live -> countsOn(live.terms))
         && admittedBy.stream()
-            .allMatch(
-                it ->
-                    (it.limit().terms.soft() && it.latest().limit().terms.soft())
-                        || size - held <= it.latest().roomToGrow())) {
+            .allMatch(it -> isUnbounded(it) || size - held <= it.latest().roomToGrow())) {
       holdMore(size - held);
     }
     return size <= held;
   }
 
-  /**
-   * What a limit holds comes off the one that goes on from it, but a whole soft one bounds nothing.
-   */
+  private boolean isUnbounded(Tally tally) {
+    Terms own = tally.limit().terms;
+    return own.soft()
+        && tally.latest().limit().terms.soft()
+        && (own.perSubject()
+            || limits.live().stream()
+                .noneMatch(it -> own.countsLike(it.terms) && !it.terms.soft()));
+  }
+
+  /** What a limit holds comes off the one that goes on from it. */
   private boolean countsOn(Terms live) {
     return admittedBy.stream()
         .map(tally -> tally.limit().terms)
-        .anyMatch(own -> own.countsLike(live) && (live.soft() || !own.soft() || own.perSubject()));
+        .anyMatch(own -> own.countsLike(live));
   }
 
   private void holdMore(long amount) {

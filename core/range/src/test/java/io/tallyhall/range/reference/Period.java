@@ -88,7 +88,7 @@ final class Period {
     if (heir != null
         && !equals(heir)
         && heir.size.equals(size)
-        && !limit.terms.soft()
+        && !(limit.terms.soft() && heir.limit.terms.soft())
         && total(Span::overage) == 0) {
       heir.sources().forEach(it -> lent.put(it, Math.max(0, heir.available(it) - noted(it))));
     }
