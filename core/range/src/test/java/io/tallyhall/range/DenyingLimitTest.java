@@ -69,6 +69,36 @@ class DenyingLimitTest {
     users.forEach(user -> assertBothName(rig, user, "", "suspended"));
   }
 
+  /** Holds fill the month, so no range but home can know that it is full. */
+  @ParameterizedTest
+  @CsvSource({"1, SUBJECT", "4, SUBJECT", "4, WORKSPACE"})
+  void aDenialWaitsToLearnWhetherALaterLimitIsFullToo(int ways, Per level) {
+    Rig rig = Rig.withLimit(1_000, ways);
+    LimitSpec hourly = LimitSpec.of("tokens", PeriodKind.HOUR).withPer(level);
+    String hold = rig.keyIn(0);
+    decided(rig, Decide.reserve(SHOP, hold, tokens(990), 60_000));
+    decided(rig, new Request.PutLimit(SHOP, "hour", hourly, 10, null, 0));
+    List<Party> users = IntStream.range(0, 10).mapToObj(i -> Party.of("user" + i)).toList();
+    rig.pass(1_000);
+
+    users.forEach(user -> assertThat(deny(rig, user, "full")).isEqualTo("tokens"));
+    decided(rig, Decide.release(SHOP, hold));
+    users.forEach(user -> assertThat(deny(rig, user, "free")).isEqualTo("hour"));
+
+    rig.settle();
+    rig.assertSound();
+  }
+
+  private static String deny(Rig rig, Party user, String prefix) {
+    Decide charge = Decide.charge(SHOP, prefix + user.subject(), tokens(11)).by(user);
+    var denial = (Answer.Denied) decided(rig, charge);
+    assertThat(decided(rig, charge))
+        .usingRecursiveComparison()
+        .ignoringFields("replayed")
+        .isEqualTo(denial);
+    return denial.limit();
+  }
+
   private static void assertBothName(Rig rig, Party user, String limit, String prefix) {
     var check = (Answer.Denied) decided(rig, Decide.check(SHOP, tokens(1)).by(user));
     Decide charge = Decide.charge(SHOP, prefix + user.subject(), tokens(1)).by(user);

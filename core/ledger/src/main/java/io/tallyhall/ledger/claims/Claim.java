@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param refund null for any other kind
  * @param isTallied whether home notes its usage for a wallet, so that its holder must not tell it
  * @param hold only in a tallied claim on a hold, from cluster format 9
+ * @param deniedLine that of a subject's or member's limit which has no room, from cluster format 9.
+ *     Home then pays nothing, and only says whether one of its own limits is full for longer.
  */
 public record Claim(
     Kind kind,
@@ -33,8 +35,11 @@ public record Claim(
     List<Line> lines,
     @Nullable Refund refund,
     boolean isTallied,
-    long hold)
+    long hold,
+    int deniedLine)
     implements Needs {
+  public static final int NO_LINE = -1;
+
   public Claim(
       Kind kind,
       long timeMs,
@@ -42,7 +47,7 @@ public record Claim(
       List<Line> lines,
       @Nullable Refund refund,
       boolean isTallied) {
-    this(kind, timeMs, expiresAtMs, lines, refund, isTallied, Wallet.NO_HOLD);
+    this(kind, timeMs, expiresAtMs, lines, refund, isTallied, Wallet.NO_HOLD, NO_LINE);
   }
 
   public Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines, boolean isTallied) {
@@ -184,7 +189,17 @@ public record Claim(
   }
 
   public Claim onHold(long id) {
-    return isTallied ? new Claim(kind, timeMs, expiresAtMs, lines, refund, true, id) : this;
+    return isTallied
+        ? new Claim(kind, timeMs, expiresAtMs, lines, refund, true, id, NO_LINE)
+        : this;
+  }
+
+  public Claim deniedBy(int line) {
+    return new Claim(kind, timeMs, expiresAtMs, lines, null, false, Wallet.NO_HOLD, line);
+  }
+
+  public boolean isDenied() {
+    return deniedLine != NO_LINE;
   }
 
   public boolean talliesOn(Account account, int limit) {
@@ -224,7 +239,7 @@ public record Claim(
 
   /** Never 0. Two claims that have the same one are judged and counted alike. */
   long digest() {
-    long digest = mix(mix(kind.ordinal(), timeMs), expiresAtMs);
+    long digest = mix(mix(kind.ordinal() + KINDS.length * (deniedLine + 1L), timeMs), expiresAtMs);
     for (int i = 0; i < lines.size(); i++) {
       Line line = lines.get(i);
       digest = mix(mix(mix(digest, line.limit), line.held), line.asked);
@@ -258,7 +273,7 @@ public record Claim(
   }
 
   public void write(ByteWriter out) {
-    int form = hold != Wallet.NO_HOLD ? NAMES_ITS_HOLD : isTallied ? 1 : 0;
+    int form = isDenied() ? IS_DENIED : hold != Wallet.NO_HOLD ? NAMES_ITS_HOLD : isTallied ? 1 : 0;
     out.u8(kind.ordinal() + form * KINDS.length).varint(timeMs).varint(expiresAtMs);
     out.varint(lines.size());
     for (int i = 0; i < lines.size(); i++) {
@@ -271,11 +286,17 @@ public record Claim(
     }
     if (form == NAMES_ITS_HOLD) {
       out.fixed64(hold);
+    } else if (form == IS_DENIED) {
+      out.varint(deniedLine);
     }
   }
 
   public static Claim read(ByteReader in) {
-    int code = in.upTo(3 * KINDS.length - 1);
+    int code = in.upTo(IS_DENIED * KINDS.length);
+    if (code == IS_DENIED * KINDS.length) {
+      var admission = new Claim(Kind.ADMISSION, in.varint(), in.varint(), readLines(in), false);
+      return admission.deniedBy(in.upTo(admission.lineCount() - 1));
+    }
     Kind kind = KINDS[code % KINDS.length];
     return new Claim(
         kind,
@@ -284,7 +305,8 @@ public record Claim(
         readLines(in),
         kind == Kind.REFUND ? Refund.read(in) : null,
         code >= KINDS.length,
-        code / KINDS.length == NAMES_ITS_HOLD ? in.fixed64() : Wallet.NO_HOLD);
+        code / KINDS.length == NAMES_ITS_HOLD ? in.fixed64() : Wallet.NO_HOLD,
+        NO_LINE);
   }
 
   /**
@@ -300,5 +322,6 @@ public record Claim(
   }
 
   private static final int NAMES_ITS_HOLD = 2;
+  private static final int IS_DENIED = 3;
   private static final Kind[] KINDS = Kind.values();
 }

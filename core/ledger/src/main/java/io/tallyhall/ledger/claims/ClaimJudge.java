@@ -113,10 +113,43 @@ public final class ClaimJudge {
   /** Whether that line of a new key's call would deny it even if it were the only one. */
   public static boolean deniesAlone(
       Account account, Needs call, int line, Evidence evidence, long nowMs) {
+    return decideAlone(account, call, line, evidence, nowMs) == Verdict.Kind.DENIED;
+  }
+
+  /**
+   * From cluster format 9: a new key's denial names the full limit that resets last. So it is put
+   * off while the room of a limit that resets later than the named one is unknown.
+   */
+  public static Verdict namingTheLastToReset(
+      Account account, Needs call, Evidence evidence, Verdict verdict, long nowMs) {
+    if (verdict.kind() != Verdict.Kind.DENIED || call.use().isOnHold()) {
+      return verdict;
+    }
+    int named = verdict.deniedLine();
+    long unknownUntilMs = 0;
+    for (int line = 0; line < call.lineCount(); line++) {
+      long endMs = resetsAtMs(account, call, line);
+      if (endMs > resetsAtMs(account, call, named) && !account.kind(call.limit(line)).isSoft()) {
+        Verdict.Kind alone = decideAlone(account, call, line, evidence, nowMs);
+        named = alone == Verdict.Kind.DENIED ? line : named;
+        unknownUntilMs = Math.max(unknownUntilMs, alone == Verdict.Kind.AGAIN ? endMs : 0);
+      }
+    }
+    return unknownUntilMs > resetsAtMs(account, call, named) ? Verdict.AGAIN : deniedBy(named);
+  }
+
+  /** 0 if this holder lacks the period. */
+  private static long resetsAtMs(Account account, Needs call, int line) {
+    Allotment own = call.share(account, line);
+    return own == null ? 0 : own.period().endMs();
+  }
+
+  private static Verdict.Kind decideAlone(
+      Account account, Needs call, int line, Evidence evidence, long nowMs) {
     int limit = call.limit(line);
     Cost asked = Cost.of(account.limitSet().limit(limit).meter(), call.asked(account, line));
     var alone = new Ask(call.use(), new int[] {limit}, call.timeMs(), null, asked);
-    return decide(account, alone, evidence, Blame.FIRST, nowMs).kind() == Verdict.Kind.DENIED;
+    return decide(account, alone, evidence, Blame.FIRST, nowMs).kind();
   }
 
   /** From cluster format 8: what is left of that verdict within {@link SoftHolds}. */
@@ -144,7 +177,10 @@ public final class ClaimJudge {
    */
   public static Verdict boundingGrowth(
       Account account, Needs needs, Evidence evidence, Verdict verdict, long nowMs) {
-    for (int i = 0; verdict.kind() == Verdict.Kind.GRANTED && i < needs.lineCount(); i++) {
+    if (verdict.kind() != Verdict.Kind.GRANTED || needs.use() != Use.GROW) {
+      return verdict;
+    }
+    for (int i = 0; i < needs.lineCount(); i++) {
       int limit = needs.limit(i);
       long more = needs.asked(account, i);
       if (more > 0 && hasTurnedHard(account, limit)) {
@@ -216,7 +252,7 @@ public final class ClaimJudge {
     return Math.max(0, room - pool.pool().window().totalAt(atMs));
   }
 
-  private static Verdict deniedBy(int line) {
+  public static Verdict deniedBy(int line) {
     return line == 0 ? DENIED_BY_THE_FIRST : new Verdict(Verdict.Kind.DENIED, line, List.of());
   }
 }

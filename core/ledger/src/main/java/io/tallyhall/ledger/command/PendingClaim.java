@@ -115,8 +115,12 @@ public record PendingClaim(
     return new PendingClaim(position, claim.onHold(id), wanted, details, madeAtMs);
   }
 
-  /** With the shortfall that its subject's and member's limits leave. */
+  /** With the denial or the shortfall that its subject's and member's limits leave. */
   public PendingClaim limitedBy(Verdict ofParty, LimitSet limitSet) {
+    if (ofParty.kind() == Verdict.Kind.DENIED && claim.kind() == Claim.Kind.ADMISSION) {
+      Claim denied = claim.deniedBy(ofParty.deniedLine());
+      return new PendingClaim(position, denied, wanted, details, madeAtMs);
+    }
     return ofParty.overages().isEmpty()
         ? this
         : new PendingClaim(position, claim, withShortfall(ofParty, limitSet), details, madeAtMs);

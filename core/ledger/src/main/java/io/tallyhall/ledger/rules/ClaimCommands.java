@@ -195,9 +195,13 @@ record ClaimCommands(
       return Refunds.TOO_OLD;
     }
     Evidence evidence = grounds.at(timeMs);
-    Verdict verdict = ClaimJudge.decide(home, claim, evidence, rules.blame(ledger), timeMs);
-    if (claim.kind() == Claim.Kind.GROWTH && ledger.usesFormat9()) {
+    Verdict verdict =
+        claim.isDenied()
+            ? ClaimJudge.deniedBy(claim.deniedLine())
+            : ClaimJudge.decide(home, claim, evidence, rules.blame(ledger), timeMs);
+    if (ledger.usesFormat9()) {
       verdict = ClaimJudge.boundingGrowth(home, claim, evidence, verdict, timeMs);
+      verdict = ClaimJudge.namingTheLastToReset(home, claim, evidence, verdict, timeMs);
     }
     if (ledger.usesFormat8()) {
       verdict = ClaimJudge.boundingSoftHolds(home, claim, evidence, verdict);

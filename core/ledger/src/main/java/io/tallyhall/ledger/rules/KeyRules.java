@@ -6,6 +6,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.SoftHolds;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Ask;
+import io.tallyhall.ledger.claims.ClaimJudge;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.command.CommandRow;
@@ -119,6 +120,9 @@ final class KeyRules {
       Verdict ofWorkspace =
           isFree ? Verdict.GRANTED : new LoneJudge(ledger).judgeAlone(account, ask, call.proof);
       Verdict verdict = ofParty.judge(ask, ofWorkspace, call.position);
+      if (verdict != null && ofWorkspace.kind() == Verdict.Kind.AGAIN && ledger.usesFormat9()) {
+        verdict = ClaimJudge.namingTheLastToReset(account, ask, call.proof, verdict, timeMs);
+      }
       if (verdict == null) {
         return Outcome.Wait.PARTYS_ROOM_IS_UNKNOWN;
       } else if (verdict.kind() == Verdict.Kind.AGAIN) {

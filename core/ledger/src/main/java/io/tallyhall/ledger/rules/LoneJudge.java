@@ -2,7 +2,6 @@ package io.tallyhall.ledger.rules;
 
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Proof;
-import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.claims.ClaimJudge;
 import io.tallyhall.ledger.claims.Verdict;
@@ -24,8 +23,9 @@ public record LoneJudge(LedgerState ledger) {
   /** {@code AGAIN} if it takes a claim on home. */
   Verdict judgeAlone(Account account, Ask ask, Proof proof) {
     Verdict verdict = judgeByRoom(account, ask, proof);
-    if (ask.use() == Use.GROW && ledger.usesFormat9()) {
+    if (ledger.usesFormat9()) {
       verdict = ClaimJudge.boundingGrowth(account, ask, proof, verdict, ledger.timeMs());
+      verdict = ClaimJudge.namingTheLastToReset(account, ask, proof, verdict, ledger.timeMs());
     }
     return ledger.usesFormat8()
         ? ClaimJudge.boundingSoftHolds(account, ask, proof, verdict)

@@ -9,6 +9,7 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.claims.ClaimJudge;
 import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.limits.Cost;
@@ -63,7 +64,7 @@ public final class PartyBudgets {
    */
   @Nullable Verdict judge(Needs needs, Verdict pooled, Position key) {
     int denying = pooled.kind() == Verdict.Kind.DENIED ? pooled.deniedLine() : -1;
-    boolean unsettled = false;
+    long unsettledUntilMs = 0;
     Long[] overages = null;
     for (int line = 0; !party.isNone() && line < needs.lineCount(); line++) {
       Limit limit = account.limitSet().limit(needs.limit(line));
@@ -92,7 +93,7 @@ public final class PartyBudgets {
                 ? line
                 : denying;
       } else if (shortfall == LimitKind.UNKNOWN) {
-        unsettled = true;
+        unsettledUntilMs = Math.max(unsettledUntilMs, period.endMs());
       } else if (shortfall > 0) {
         if (overages == null) {
           overages = new Long[needs.lineCount()];
@@ -101,14 +102,21 @@ public final class PartyBudgets {
         overages[line] = shortfall;
       }
     }
-    if (denying >= 0) {
-      return new Verdict(Verdict.Kind.DENIED, denying, List.of());
-    } else if (unsettled) {
+    if (denying >= 0 && !mayBeOutlasted(needs, denying, unsettledUntilMs)) {
+      return ClaimJudge.deniedBy(denying);
+    } else if (unsettledUntilMs > 0) {
       return null;
     }
     return overages == null || pooled.kind() == Verdict.Kind.AGAIN
         ? pooled
         : new Verdict(Verdict.Kind.GRANTED, 0, List.of(overages));
+  }
+
+  /** A new key's denial must name the full limit that resets last. */
+  private boolean mayBeOutlasted(Needs needs, int denying, long unsettledUntilMs) {
+    return ledger.usesFormat9()
+        && !needs.use().isOnHold()
+        && periodOf(needs, denying).endMs() < unsettledUntilMs;
   }
 
   /** As {@link LimitKind#shortfall}, on one limit that applies. */

@@ -101,7 +101,7 @@ public final class PartyClaims implements Undecided {
 
   private void change(Account account, PendingClaim pending, int sign) {
     Party party = Details.partyOf(pending.details());
-    if (party.isNone()) {
+    if (party.isNone() || pending.claim().isDenied()) {
       return;
     }
     for (Claim.Line line : pending.claim().lines()) {

@@ -106,6 +106,7 @@ final class CheckReader extends CensusWaiter {
   private @Nullable Answer denial(Account account, long timeMs, Evidence evidence) {
     Ask ask = ask(account, timeMs);
     Verdict verdict = ClaimJudge.decide(account, ask, evidence, Blame.LAST_TO_RESET, timeMs);
+    verdict = ClaimJudge.namingTheLastToReset(account, ask, evidence, verdict, timeMs);
     if (verdict.kind() != Verdict.Kind.DENIED) {
       return null;
     }

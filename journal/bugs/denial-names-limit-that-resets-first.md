@@ -1,0 +1,13 @@
+# A denial in a split workspace named a limit that resets too early
+
+**Found by** a model that read the code after it had mended [the same fault in checks](check-names-limit-that-resets-first.md).
+
+**How it showed.** Holds filled a workspace's monthly limit, and a user's hourly limit was full too. An unsplit workspace named the month. A split one named the hour, so its `resets_at` promised room that would not come. Two limits of the workspace itself did the same.
+
+**Cause.** A range denied as soon as it knew one limit to be full, although only home knew the room of the other.
+
+**Fix.** From format 9 a denial stands only once the room of every hard limit that resets later is known (`ClaimJudge.namingTheLastToReset`). Otherwise the call becomes a claim. If its subject or member has denied it, the claim says so. Home then pays nothing, and only chooses the limit to name.
+
+**Cost.** Such a denial takes a claim, as an allowed call of that amount would, and so it is not decided while home is away. Nothing changes for a single limit, or while the range's own share of the later limit covers the amount.
+
+**Test.** `DenyingLimitTest.aDenialWaitsToLearnWhetherALaterLimitIsFullToo`, and `split-denial-names-an-early-reset.py`.
