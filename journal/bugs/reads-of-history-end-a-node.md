@@ -8,6 +8,7 @@
 
 **Fix.** A row's amounts are two arrays (`MeterSums`). A leader takes room before a worker begins (`ReadRoom`). The node that adds the ranges up takes room before each of them, and sends a long answer in parts as the caller reads it (`HistoryAnswer`).
 
-**Cost.** Large reads get `busy` while others are under way. One that needs more than an eighth of the heap is `invalid`: about 5 million amounts on 1 GiB, with 16 meters.
+**Cost.** Large reads get `busy` while others are under way.
+At first, one that needed more than an eighth of the heap was `invalid`, although no read may be refused for the heap. Such a sum now keeps only its first rows, sends them, and reads all ranges again for the next ones. If a range fails a later pass, the connection is closed, so the answer never looks whole.
 
 **Tests.** `HistoryAnswerTest`, `LineItemsTest.largeReadsOfHistoryTakeTurnsForTheirRoom`, and `testing/fixed-faults/reads-of-history-end-a-node.py`.

@@ -1,6 +1,7 @@
 package io.tallyhall.api;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,14 +17,44 @@ public final class HistorySum {
   private static final int AMOUNT_BYTES = 15;
   private static final int LABELS_BYTES = 600;
 
+  private static final Comparator<HistoryPage.Row> ORDER =
+      Comparator.comparingLong(HistoryPage.Row::startMs)
+          .thenComparing(HistoryPage.Row::labels, Labels.ORDER);
+
   private final TreeMap<Long, Map<Labels, MeterSums>> byStart = new TreeMap<>();
 
   /** Each range's answer brings its own copies. */
   private final Map<Labels, Labels> known = new HashMap<>();
 
+  private final long mostBytes;
+
+  /** It has only the rows after the first of these, and up to the second. Null is no bound. */
+  private final HistoryPage.@Nullable Row after;
+
+  private HistoryPage.@Nullable Row through;
+
   private long heapBytes;
   private long sinceMs;
   private long merges;
+
+  public HistorySum() {
+    this(Long.MAX_VALUE);
+  }
+
+  /** Beyond that much heap, it leaves the last rows of the pages to the {@link #rest}. */
+  public HistorySum(long mostBytes) {
+    this(mostBytes, null);
+  }
+
+  private HistorySum(long mostBytes, HistoryPage.@Nullable Row after) {
+    this.mostBytes = mostBytes;
+    this.after = after;
+  }
+
+  /** Null if it has left out no row. Otherwise all ranges must be read again for that sum. */
+  public @Nullable HistorySum rest() {
+    return through == null ? null : new HistorySum(mostBytes, through);
+  }
 
   /** The most that a page takes, and that it adds to a sum. */
   public static long heapBytesOf(HistoryPage page) {
@@ -54,9 +85,7 @@ public final class HistorySum {
   public @Nullable ReadHistory add(ReadHistory read, HistoryPage page) {
     Position home = read.position().firstOfWorkspace();
     if (read.position().equals(home)) {
-      byStart.clear();
-      known.clear();
-      heapBytes = 0;
+      clear();
       merges = page.merges();
     } else if (page.merges() > merges) {
       // Usage has moved to home since that was read.
@@ -66,10 +95,36 @@ public final class HistorySum {
 
     sinceMs = Math.max(sinceMs, page.sinceMs());
     for (HistoryPage.Row row : page.rows()) {
-      row.amounts().forEach((meter, amount) -> add(row.startMs(), row.labels(), meter, amount));
+      if ((after == null || ORDER.compare(after, row) < 0)
+          && (through == null || ORDER.compare(row, through) <= 0)) {
+        add(row);
+        if (heapBytes() > mostBytes) {
+          dropLastRows();
+        }
+      }
     }
     Position next = page.next();
     return next == null ? null : read.from(next);
+  }
+
+  private void add(HistoryPage.Row row) {
+    row.amounts().forEach((meter, amount) -> add(row.startMs(), row.labels(), meter, amount));
+  }
+
+  /** It keeps a quarter of its room free, so that this is seldom needed. */
+  private void dropLastRows() {
+    List<HistoryPage.Row> rows = total().rows();
+    clear();
+    for (int i = 0; i < rows.size() && (i == 0 || heapBytes() < mostBytes / 4 * 3); i++) {
+      through = rows.get(i);
+      add(through);
+    }
+  }
+
+  private void clear() {
+    byStart.clear();
+    known.clear();
+    heapBytes = 0;
   }
 
   /** The {@link #total}, unless the read asks for a row for each subject or member. */
@@ -78,6 +133,8 @@ public final class HistorySum {
     for (String name : List.of("subject", "member")) {
       // A label may have either name.
       if (read.group().contains(name)
+          && after == null
+          && through == null
           && !total.rows().isEmpty()
           && total.rows().stream()
               .map(row -> row.labels().toMap().get(name))

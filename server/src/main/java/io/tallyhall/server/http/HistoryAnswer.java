@@ -1,5 +1,7 @@
 package io.tallyhall.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -13,7 +15,8 @@ import java.util.List;
 
 /**
  * Adds up the ranges' answers to one read of history. It takes its room before each, and sends a
- * long answer only as fast as the caller reads it. The room is changed on the call's thread.
+ * long answer only as fast as the caller reads it. One that outgrows half of the room is added up
+ * and sent in several passes over the ranges. The room is changed on the call's thread.
  */
 final class HistoryAnswer {
   /** Enough that a workspace which has filled its part of the room is refused before any work. */
@@ -22,21 +25,22 @@ final class HistoryAnswer {
   private static final int AMOUNTS_IN_A_PART = 4_096;
   private static final long POLL_NANOS = 2_000_000;
 
-  private static final Answer TOO_LARGE =
-      new Answer.Refused(
-          Status.INVALID,
-          "group: this history has more rows than a node's heap can add up; group by fewer labels, or add up the feed");
-
   private final HttpCall call;
   private final BodyRoom room;
   private final ReadHistory first;
-  private final HistorySum sum = new HistorySum();
+  private HistorySum sum;
   private long takenBytes;
+
+  /** From then on it cannot be refused, so it keeps the room that its first pass took. */
+  private boolean hasBegunToSend;
+
+  private boolean hasSentARow;
 
   HistoryAnswer(HttpCall call, BodyRoom room, ReadHistory first) {
     this.call = call;
     this.room = room;
     this.first = first;
+    sum = new HistorySum(room.maxBytes() / 2);
   }
 
   void begin() {
@@ -51,19 +55,28 @@ final class HistoryAnswer {
         request,
         answer -> {
           if (!(answer instanceof HistoryPage page)) {
-            call.reply(Responses.of(answer));
-          } else if (take(FIRST_BYTES + sum.heapBytes() + HistorySum.heapBytesOf(page))) {
+            refuse(answer);
+          } else if (hasBegunToSend
+              || take(FIRST_BYTES + sum.heapBytes() + HistorySum.heapBytesOf(page))) {
             HttpCall.OFF_THREAD.execute(() -> add(request, page));
           }
         });
   }
 
+  private void refuse(Answer refusal) {
+    if (hasBegunToSend) {
+      call.responder().cutOff();
+    } else {
+      call.reply(Responses.of(refusal));
+    }
+  }
+
   /** In place of what it has. If false, the call has been refused. */
-  private boolean take(long bytes) {
+  private boolean take(long wanted) {
+    // The most that any of its sums has taken, since the next pass may need as much.
+    long bytes = Math.clamp(wanted, takenBytes, room.maxBytes());
     giveBack();
-    if (bytes > room.maxBytes()) {
-      call.reply(Responses.of(TOO_LARGE));
-    } else if (room.tryTake(first.workspace(), bytes)) {
+    if (room.tryTake(first.workspace(), bytes)) {
       takenBytes = bytes;
     } else {
       call.reply(Responses.busy("this node has too many large reads under way"));
@@ -85,7 +98,10 @@ final class HistoryAnswer {
       return;
     }
     Answer total = sum.answerTo(request);
-    if (total instanceof HistoryPage whole && endOfPart(whole.rows(), 0) < whole.rows().size()) {
+    if (total instanceof HistoryPage whole
+        && (hasBegunToSend
+            || sum.rest() != null
+            || endOfPart(whole.rows(), 0) < whole.rows().size())) {
       writePart(whole.rows(), 0);
     } else {
       call.replyFromAnyThread(Responses.of(total));
@@ -94,15 +110,16 @@ final class HistoryAnswer {
 
   private void writePart(List<HistoryPage.Row> rows, int from) {
     int end = endOfPart(rows, from);
+    boolean isLast = end == rows.size() && sum.rest() == null;
     FullHttpResponse part =
         Responses.content(
             Status.OK.httpCode(),
             HttpHeaderValues.APPLICATION_JSON,
-            Responses.encode(json -> write(rows, from, end, json)));
+            Responses.encode(json -> write(rows.subList(from, end), isLast, json)));
     call.thread()
         .execute(
             () -> {
-              if (end == rows.size() || !call.responder().takesParts()) {
+              if (isLast || !call.responder().takesParts()) {
                 call.reply(part);
               } else {
                 call.responder().respondInPart(part);
@@ -114,8 +131,11 @@ final class HistoryAnswer {
   private void goOnOnceRead(List<HistoryPage.Row> rows, int from) {
     if (call.responder().hasUnreadParts()) {
       var _ = call.responder().after(POLL_NANOS, () -> goOnOnceRead(rows, from));
-    } else {
+    } else if (from < rows.size()) {
       HttpCall.OFF_THREAD.execute(() -> writePart(rows, from));
+    } else {
+      sum = requireNonNull(sum.rest());
+      ask(first);
     }
   }
 
@@ -127,15 +147,20 @@ final class HistoryAnswer {
     return end;
   }
 
-  private static void write(List<HistoryPage.Row> rows, int from, int end, JsonGenerator json)
+  private void write(List<HistoryPage.Row> rows, boolean isLast, JsonGenerator json)
       throws IOException {
-    for (int i = from; i < end; i++) {
-      json.writeRaw(i == 0 ? "{\"status\":\"ok\",\"history\":[" : ",");
+    if (!hasBegunToSend) {
+      json.writeRaw("{\"status\":\"ok\",\"history\":[");
+      hasBegunToSend = true;
+    }
+    for (HistoryPage.Row row : rows) {
+      json.writeRaw(hasSentARow ? "," : "");
+      hasSentARow = true;
       json.writeStartObject();
-      LineItemJson.write(rows.get(i), json);
+      LineItemJson.write(row, json);
       json.writeEndObject();
     }
-    if (end == rows.size()) {
+    if (isLast) {
       json.writeRaw("]}\n");
     }
   }

@@ -11,6 +11,9 @@ interface Responder {
   /** Sends this much of the body now. The first part also gives the code and the headers. */
   void respondInPart(FullHttpResponse part);
 
+  /** Closes the connection, since an answer that has begun cannot be finished. */
+  void cutOff();
+
   /** False if the request has ended, or asks for no body. */
   boolean takesParts();
 

@@ -13,8 +13,10 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.Labels;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.node.admission.Admission;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.net.CallerMemory;
@@ -68,8 +70,24 @@ class HistoryAnswerTest {
   }
 
   @Test
-  void oneThatCanNeverFitSaysSo() {
-    assertThat(new Reader("acme", pageOf(20_000), true).whole.join()).contains("invalid", "heap");
+  void oneThatOutgrowsTheRoomIsAddedUpInPasses() {
+    List<HistoryPage> pages = List.of(pageOf(7_000), pageOf(40_000), pageOf(25_000));
+    var all = new HistorySum();
+    for (HistoryPage page : pages) {
+      page.rows().forEach(row -> all.add(row.startMs(), row.labels(), "tokens", 1));
+    }
+    var reader = new Reader("acme", pages, true, Integer.MAX_VALUE);
+
+    assertThat(reader.whole.join()).isEqualTo(textOf(Responses.of(all.total())));
+    assertThat(reader.asked).isGreaterThan(4 * pages.size());
+    assertThat(room.taken()).isZero();
+  }
+
+  @Test
+  void aRangeThatFailsALaterPassLeavesNoAnswerThatLooksWhole() {
+    var reader = new Reader("acme", List.of(pageOf(40_000)), true, 1);
+    assertThat(reader.whole.join()).isEqualTo("cut off");
+    assertThat(room.taken()).isZero();
   }
 
   private static HistoryPage pageOf(int rows) {
@@ -86,18 +104,25 @@ class HistoryAnswerTest {
     return text;
   }
 
-  /** A caller, and the one range that answers it. */
+  /** A caller, and the ranges that answer it. */
   private final class Reader implements Responder, Forwarder {
     final CompletableFuture<String> whole = new CompletableFuture<>();
     final CompletableFuture<Boolean> hasWaited = new CompletableFuture<>();
     final StringBuilder text = new StringBuilder();
     final ForwardedCalls calls;
     volatile boolean reads;
-    private final HistoryPage page;
+    int asked;
+    private final List<HistoryPage> pages;
+    private final int answers;
     private final Admission admission = new Admission(0, 1_000, () -> 0);
 
     Reader(String workspace, HistoryPage page, boolean reads) {
-      this.page = page;
+      this(workspace, List.of(page), reads, Integer.MAX_VALUE);
+    }
+
+    Reader(String workspace, List<HistoryPage> pages, boolean reads, int answers) {
+      this.pages = pages;
+      this.answers = answers;
       this.reads = reads;
       CallerMemory.Share memory = new CallerMemory(1_000, () -> 0).open(new EmbeddedChannel());
       calls =
@@ -135,6 +160,12 @@ class HistoryAnswerTest {
     }
 
     @Override
+    public void cutOff() {
+      calls.end();
+      whole.complete("cut off");
+    }
+
+    @Override
     public boolean takesParts() {
       return true;
     }
@@ -168,7 +199,11 @@ class HistoryAnswerTest {
 
     @Override
     public void send(Request request, long waitedMs, Resender.Listener listener) {
-      listener.ended(page, false);
+      int range = asked++ % pages.size();
+      Position last = ((ReadHistory) request).position().lastOfWorkspace();
+      var page =
+          new HistoryPage(pages.get(range).rows(), 0, range + 1 < pages.size() ? last : null, 0);
+      listener.ended(asked <= answers ? page : new Answer.Refused(Status.UNKNOWN, "away"), false);
     }
   }
 }
