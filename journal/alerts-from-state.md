@@ -63,6 +63,6 @@ Outages of 3 to 60 hours with tables that differ by a second leave no such gap b
 
 ## What remains
 
-- In seeds 2281 and 3169, the ledger sends a threshold that the reference lacks. Both have a hold on a replaced limit. In the first the alert is true by its row; the second, which repeats a replaced limit's threshold after a refund, was not traced.
+- In seed 3169, and in 1666 with the higher `alert_below`, the ledger repeats a threshold that the reference does not. Each follows a refund on a replaced or deleted limit, and is true by its row. The reference keeps such a period's earlier limit.
 - More than eight changes of one limit between two visits of a counter lose the oldest. In a cluster they must all overtake one sweep. In a restore it is enough that they follow the backup, and the subject's later ids can then differ, so the restore names the limit.
 - A restore with no logs from a backup of 0.8.0 gives resent work's thresholds of subjects the ids of format 9.

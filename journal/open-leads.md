@@ -12,7 +12,6 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 - The upgrade's history check failed once in CI, in a row that is not known, and passed in every later run. ([story](upgrade-check-failed-once.md))
 - A final row's `credit_left` or `credit_expired` can be off beside a hold that outlasts a whole later period, an expiry in an unreadable period, or refunded room before a replacement. ([story](what-paid.md))
 - A restore makes a scheduled change that the old cluster refused.
-- Seeds 2281 and 3169 of `AlertsAgainstReferenceTest` send one threshold more than the reference, each with a hold on a replaced limit. Seeds 4705 and 5095 differ in thresholds too, and were not traced.
 
 ### Memory and waiting
 

@@ -114,6 +114,12 @@ class AlertsAgainstReferenceTest {
         """
         change to plan [cap 1800/1h below 1600]; SPLIT; reserve k1 100 until 01:00; record k2 200
         delete the workspace; commit k1 200
+        """,
+        """
+        change to plan [cap 200/2h soft]; charge k2 100; change to plan [cap 1400/2h]; record k3 600
+        refund k3 400; grant g5 100 on cap expires never; charge k6 700
+        replace cap 1100/2h soft at 30 at 80 at 150; charge k8 300; refund k6; record k10 200
+        charge k11 200; change to plan [cap 0/2h at 30 at 80 at 150]; charge k12 100
         """
       })
   void aStoryThatOnceDifferedAgrees(String story) {

@@ -157,7 +157,10 @@ public class AlertRules {
       return;
     }
     old = watchOf(home, from);
-    long takenOver = old.history().takenOver() + home.peek(from).taken() - home.peek(to).taken();
+    long ofOthers = old.history().takenOver() - home.peek(to).taken();
+    // A limit that comes back is not among those, if it was replaced with no plan.
+    long takenOver =
+        (ledger.usesFormat9() ? Math.max(0, ofOthers) : ofOthers) + home.peek(from).taken();
     AlertWatch own = watchOf(home, to);
     AlertWatch next = own.after(old, Math.clamp(takenOver, 0, Rules.MAX_AMOUNT));
     if (ledger.usesFormat9()) {

@@ -82,7 +82,10 @@ final class Period {
     awaited = null;
   }
 
-  /** A replaced hard limit's holds grow into all that the one which shares its size has left. */
+  /**
+   * Unless both are soft, a replaced limit's holds grow into all that the one which shares its size
+   * has left.
+   */
   Map<Source, Long> lentBy(@Nullable Period heir) {
     Map<Source, Long> lent = new HashMap<>();
     if (heir != null

@@ -37,7 +37,7 @@ final class Watcher {
       Watch old = watchOf(from);
       Watch next = watchOf(to);
       next.thresholds.goOnFrom(old.thresholds);
-      next.takenOver = Math.max(0, takenOver(old) + from.total(Span::paid) - to.total(Span::paid));
+      next.takenOver = Math.max(0, takenOver(old) - to.total(Span::paid)) + from.total(Span::paid);
       next.replaced.addAll(old.replaced);
       next.replaced.add(from);
       next.replaced.remove(to);
