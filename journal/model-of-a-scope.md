@@ -72,6 +72,16 @@ The argument above holds here too, so they must leave the process at its very la
 So one case stays (`jvm-exit-keeps-an-estimate-in-an-outage`): a JVM exits, another hook lets the stream finish, and the cluster is away when the usage comes.
 The only ways to close it are to bill no estimate at any JVM's exit, which loses every open stream's prompt at each deploy without a drain, or to stop the streams, which breaks every drain.
 
+The pledge has two more costs. It stands if the JVM halts after a lower usage but before the scope's end (`jvm-halt-keeps-an-estimate-after-its-usage`). And no room is held between the release and the record (`graceful-jvm-exit-passes-a-hard-limit`). These cures were weighed, and none was built:
+
+| Option | Why not |
+|---|---|
+| Bill only the floor at a close or exit | It would end all three, and the wrapping of `os.kill` and `process.kill`. But a prompt's floor is 0, so every deploy would give away the prompt of each open stream, where 0.8.0 billed it and promised to. |
+| Pledge at a close in Python and Node.js too, and wrap nothing | That gives them the JVM's overcharges. |
+| A final report that may lower an open hold | It ends only the overage. Nodes of 0.8.0 lack it, so the release and record would stay beside it. A restore would need a kind of line that lowers a backup's hold, and "the highest total is billed" would get an exception. |
+| Record before the release | A halt in between bills twice. |
+| Take the pledge back at the usage, and not at the scope's end | An agent in a drain would lose its hold after one step, and its work would spread over random keys, which a restore from the application's own line bills twice. |
+
 A usage can also come after Python's exit hook, from a later hook or a daemon thread, or after 15 minutes of silence (`late-usage-leaves-a-billed-estimate`). Such a call looks like a hang-up until then, and a hang-up must be billed its estimate.
 
 ## After a release
@@ -91,7 +101,7 @@ An overcharge is worse than this loss. A fix must first teach the restore and th
 
 | Question | Chosen | Not chosen |
 |---|---|---|
-| When a usage's input is exact | When it names cached tokens, is the stream's last, or is the only one. Otherwise it stays an estimate of the right size. | At `finish_reason`, since the cached count can follow. Java's `used` cannot know that a stream has ended. |
+| When a usage's input is exact | When the scope has no meter for cached tokens, or it names some, is the stream's last, or is the only one. Otherwise it stays an estimate of the right size. | At `finish_reason`, since the cached count can follow. Java's `used` cannot know that a stream has ended. |
 | Growth after the hold has expired | A `check` for the further amounts. | The cap, which would let a stream pass a hard limit on a healthy cluster. |
 | A denial after the wait | The scope sends its reserve again in the background. | A `check`, which the scope's own late hold could make fail. |
 | Syncing the spool | Rename at once, sync in batches on another thread, and only then delete the older file. One that may have estimates goes at once. | Syncing before the rename would put every scope's disk wait on the thread that reports. |

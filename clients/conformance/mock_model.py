@@ -54,6 +54,7 @@ REPLIES: dict[str, list[Any]] = {
     "stuck": [says(WORD, usage=usage(10, 1))] * 3 + ["stalls"],
     "trailing": [says(WORD)] * 3 + ending(7) + [says({})],
     "routed": [says(WORD)] * 3 + [STOP, says({"content": ""}, usage=usage(12, 30, **CACHED))],
+    "open_choice": [says(WORD)] * 3 + [STOP, says({"content": ""}, usage=usage(12, 7))],
     "empty_usage": [says(WORD, usage={})] * 3 + [STOP],
     "letters": [says({"content": "w"})] * 40 + ["pauses", *ending(7)],
     "pieces": [says({"content": it}) for it in (" int", "erna", "tion", "als ") * 3]

@@ -6,8 +6,9 @@ The seed picks the steps, and no verdict depends on timing. `SCOPE_SEEDS=1,2,3` 
 import json
 import os
 import random
+import time
 import uuid
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext, suppress
 from dataclasses import dataclass, field
@@ -24,7 +25,9 @@ INPUT, CACHED, OUTPUT = KINDS = "input_tokens", "cached_tokens", "output_tokens"
 PRICES = {INPUT: 2, CACHED: 1, OUTPUT: 8}
 CAP, RESERVED = 150, 20
 PHASES, STEPS_IN_A_PHASE, MOST_OPEN = 5, 16, 3
-FATES = ("closes", "is killed", "is terminated", "has a full disk")
+FATES = ("closes", "is killed", "is terminated", "has a full disk", "lives on")
+# Only a JVM's exit hook cannot tell whether the work will go on.
+CALLERS = [*product(COMMANDS, FATES), ("java", "drains")]
 
 
 @dataclass
@@ -40,6 +43,8 @@ class Scope:
     key: str
     is_unchecked: bool
     exact: Counter[str] = field(default_factory=Counter)
+    # The input of the calls whose usage was plainly their last.
+    sure_input: int = 0
     call: Call | None = None
     share: int = RESERVED
     is_open: bool = True
@@ -49,6 +54,10 @@ class Scope:
         """What it owes if it ends now."""
         call = self.call or Call(0, False)
         return self.exact + Counter({INPUT: call.prompt, OUTPUT: call.words})
+
+    def sure(self) -> Counter[str]:
+        """What a kill must not lose."""
+        return Counter({INPUT: self.sure_input, OUTPUT: self.exact[OUTPUT]})
 
 
 class Caller:
@@ -71,21 +80,27 @@ class Caller:
         self._step("client", client="c", at_most=cap, folder=str(self._folder), timeout_ms=60_000)
         if self._fate == "has a full disk":
             self.remote.limit_files(20)
-        self._unused = [f"müller {uuid.uuid4().hex}" for _ in range(2 * PHASES)]
+        self._unused = [f"müller {uuid.uuid4().hex}" for _ in range(2 * PHASES + 3)]
         limits = {it: {"limit": 10**9, "period": "lifetime"} for it in (*KINDS, "money")}
         for workspace, (meter, limit) in product(self._unused, limits.items()):
             self._cluster.ask("PUT", f"/v1/workspaces/{workspace}/limits/{meter}", limit)
 
     def take_phase(self, phase: int) -> None:
         self._is_frozen, self._in_this_outage = phase % 2 == 1, []
+        if self._fate == "lives on" and phase == 1:
+            self._end_after_growth(self._scopes[-1])
         for _ in range(0 if self._is_dead else STEPS_IN_A_PHASE):
             scopes = self._open_scopes()
-            may_open = len(scopes) < MOST_OPEN and len(self._unused) > PHASES - phase
+            may_open = len(scopes) < MOST_OPEN and len(self._unused) > PHASES - phase + 3
             if may_open and not self._is_closed and self._random.random() < 0.6 ** len(scopes):
                 self._open()
             elif scopes:
                 self._work_in(self._random.choice(scopes))
-        if phase == self._fateful_phase:
+        if self._fate == "lives on" and phase == 0:
+            self._open(grows_from_cap=True)
+        elif self._fate == "drains" and phase == 0:
+            self._begin_drain()
+        elif self._fate not in ("lives on", "drains") and phase == self._fateful_phase:
             self._meet_fate()
         for scope in self._open_scopes() if phase == PHASES - 1 and not self._is_dead else []:
             self._end(scope)
@@ -111,11 +126,17 @@ class Caller:
         for scope in self._scopes:
             most = scope.work()
             most["money"] = sum(most[kind] * price for kind, price in PRICES.items())
-            least = Counter({OUTPUT: scope.exact[OUTPUT]}) if scope.is_open else most
+            least = scope.sure() if scope.is_open else most
             least = Counter() if scope.is_named else least
             with suppress(AssertionError):
                 eventually(lambda: least <= self._billed(scope), 30)  # noqa: B023
             assert least <= self._billed(scope) <= most, (self._name, scope, self._taken)
+
+    def check_that_the_cap_is_free(self) -> None:
+        """In an outage, once all is billed."""
+        whole = {"workspace": self._unused[0], "amounts": {OUTPUT: CAP}, "after_ms": 200}
+        if self._fate == "lives on":
+            eventually(lambda: "key" in self.remote("open", client="c", scope="cap", **whole), 10)
 
     def _open_scopes(self) -> list[Scope]:
         return [scope for scope in self._scopes if scope.is_open]
@@ -126,8 +147,9 @@ class Caller:
         assert result != "error", self._taken
         return result
 
-    def _open(self) -> None:
+    def _open(self, *, grows_from_cap: bool = False) -> None:
         workspace = self._unused[-1]
+        steps = [{OUTPUT: 4 * RESERVED}] if grows_from_cap else [None, {OUTPUT: RESERVED}]
         opened = self.remote(
             "open",
             client="c",
@@ -136,8 +158,8 @@ class Caller:
             amounts={INPUT: RESERVED, OUTPUT: RESERVED},
             model="large",
             per_million={kind: price * 10**6 for kind, price in PRICES.items()},
-            grow_by=self._random.choice([None, {OUTPUT: RESERVED}]),
-            after_ms=200 if self._is_frozen else 60_000,
+            grow_by=self._random.choice(steps),
+            after_ms=200 if self._is_frozen else 1_000 if grows_from_cap else 60_000,
             ttl_ms=600_000,
         )
         self._taken.append(opened)
@@ -178,12 +200,33 @@ class Caller:
             scope.share = scope.exact[OUTPUT]
         scope.share = max(scope.share, scope.work()[OUTPUT])
 
+    def _end_after_growth(self, scope: Scope) -> None:
+        """Its share of the cap is then above its bill."""
+        self._step("use", scope, amounts={OUTPUT: RESERVED - 1})
+        scope.exact[OUTPUT] += RESERVED - 1
+        time.sleep(1.5)
+        self._end(scope)
+
+    def _begin_drain(self) -> None:
+        """A model that begins to answer after the exit hook must leave its prompt on the hold."""
+        self._open()
+        self._step("drain")
+        scope = self._scopes[-1]
+        scope.call = Call(self._random.randint(5, 30), has_running_usage=False)
+        self._step("call", scope, prompt="word" * scope.call.prompt)
+        eventually(lambda: self._billed(scope)[INPUT] >= scope.work()[INPUT], 30)
+
     def _finish(self, scope: Scope, call: Call) -> None:
         """The usage may be above or below the estimates."""
         pick = self._random
         prompt = call.prompt + (0 if call.has_running_usage else pick.randint(-4, 4))
         output = pick.randint(max(1, call.words if call.has_running_usage else 1), call.words + 3)
         cached = pick.choice([0, prompt // 2])
+        if output < call.words and not (self._is_frozen or scope.is_unchecked):
+            # Time for a report that the usage will fall below.
+            time.sleep(1)
+        if cached or not call.words or (call.words > 1 and not call.has_running_usage):
+            scope.sure_input += prompt - cached
         self._step("used", scope, usage=[prompt, cached, output])
         scope.exact += Counter({INPUT: prompt - cached, CACHED: cached, OUTPUT: output})
         scope.call = None
@@ -191,6 +234,16 @@ class Caller:
     def _end(self, scope: Scope) -> None:
         assert self._step(self._random.choice(["end", "fail"]), scope) == "ok", self._taken
         scope.is_open = False
+        self._check_lines(scope)
+
+    def _check_lines(self, scope: Scope) -> None:
+        """A restore bills each key's highest totals, and nothing for a key that was released."""
+        lines = [json.loads(it) for it in self._step("lines", scope)]
+        released = {it["key"] for it in lines if it["op"] == "release"}
+        by_key: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        for line in (it for it in lines if it["key"] not in released):
+            by_key[line["key"]] |= Counter({it: line["amounts"].get(it, 0) for it in KINDS})
+        assert sum(by_key.values(), Counter()) == scope.work(), (self._name, scope, self._taken)
 
     def _check_cap(self) -> None:
         unbilled = sum(max(it.work()[OUTPUT], RESERVED * it.is_open) for it in self._in_this_outage)
@@ -220,7 +273,7 @@ class Caller:
     def _is_safe(self, scope: Scope) -> bool:
         totals = [it["amounts"] for it in map(json.loads, self.bills()) if it["key"] == scope.key]
         totals += [] if self._is_frozen else [self._billed(scope)]
-        return any(each[OUTPUT] >= scope.exact[OUTPUT] for each in totals)
+        return any(scope.sure() <= Counter(each) for each in totals)
 
     def _billed(self, scope: Scope) -> Counter[str]:
         """With what an open hold will bill when it expires. Bills are read first, as they last."""
@@ -236,7 +289,7 @@ class Caller:
 def test_work_is_billed_once_or_named(seed: int, cluster: Cluster, tmp_path: Path) -> None:
     with ExitStack() as stack:
         callers, heirs = [], []
-        for language, fate in product(COMMANDS, FATES):
+        for language, fate in CALLERS:
             callers.append(Caller(language, fate, seed, cluster, tmp_path))
             stack.callback(callers[-1].remote.kill)
             heirs += [callers[-1].remote] if fate == "closes" else []
@@ -255,3 +308,5 @@ def test_work_is_billed_once_or_named(seed: int, cluster: Cluster, tmp_path: Pat
                 settled = pick.choice(heirs)("settle", client="heir", bill=bill)
                 assert settled in ("committed", "reported"), bill
         list(threads.map(Caller.check_bills, callers))
+        with cluster.frozen(*cluster.nodes):
+            list(threads.map(Caller.check_that_the_cap_is_free, callers))

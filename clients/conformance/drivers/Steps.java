@@ -18,6 +18,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.*;
 import java.util.concurrent.*;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -78,6 +80,10 @@ final class Steps {
           return e.bills().stream().map(Request.Decide::workspace).toList();
         }
       }
+      case "lines" -> {
+        return scope.hold.logLines();
+      }
+      case "drain" -> drain();
       case "hang_up" -> REPLIES.get(fields.path("stream").asText()).stream.close();
       case "read" -> {
         return read(REPLIES.get(fields.path("stream").asText()).chunks, fields.path("count").asInt());
@@ -111,6 +117,20 @@ final class Steps {
       }
     }
     return "ok";
+  }
+
+  /** Begins an exit that another hook holds up for good. Returns once the client's hook has ended. */
+  private static void drain() {
+    var begun = new Semaphore(0);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+      begun.release();
+      new Semaphore(0).acquireUninterruptibly();
+    }));
+    new Thread(() -> System.exit(0)).start();
+    begun.acquireUninterruptibly();
+    do {
+      LockSupport.parkNanos(1_000_000_000);
+    } while (Thread.getAllStackTraces().keySet().stream().anyMatch(it -> it.getName().equals("tallyhall-exit")));
   }
 
   private static TallyhallClient connect(JsonNode fields) throws IOException {

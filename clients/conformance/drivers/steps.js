@@ -133,6 +133,7 @@ async function take(fields) {
     call: () => void Object.assign(scope, { call: new ModelCall(scope.hold, fields.prompt) }),
     heard: () => scope.call.heard(fields.text),
     used: () => scope.call.used(...fields.usage),
+    lines: () => scope.hold.logLines,
     close: () =>
       client.close().then(
         () => [],

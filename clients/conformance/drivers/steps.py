@@ -148,6 +148,8 @@ async def take_in_scope(hold: Any, stack: AsyncExitStack, fields: Any) -> object
             calls[fields["scope"]].heard(fields["text"])
         case "used":
             calls[fields["scope"]].used(*fields["usage"])
+        case "lines":
+            return hold.log_lines
         case "end":
             await stack.aclose()
         case "fail":

@@ -28,6 +28,20 @@ def test_an_unknown_shape_is_refused() -> None:
             call.openai({"type": "content_block_delta", "delta": {"text": "word"}})
 
 
+@pytest.mark.parametrize(
+    ("more", "reply", "exact"),
+    [
+        ({}, {"choices": [{"delta": {"content": "word"}}]}, 7),
+        ({"cached_tokens": 0}, {"choices": [{"delta": {"content": "word"}}]}, 0),
+        ({"cached_tokens": 0}, {"object": "list", "data": []}, 7),
+    ],
+)
+def test_an_input_is_exact_unless_it_may_turn_out_cached(more: Any, reply: Any, exact: int) -> None:
+    with Script(ALLOWED, agree).client().stream_reservation("w", TOKENS | more) as hold:
+        ModelCall(hold, "word").openai(reply | {"usage": {"prompt_tokens": 7}})
+        assert hold.totals["input_tokens"] == exact
+
+
 def test_an_async_each_is_awaited_and_a_plain_close_is_not() -> None:
     script, closed = Script(ALLOWED, agree), []
 

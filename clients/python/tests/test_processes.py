@@ -328,6 +328,20 @@ hold.estimate({{"tokens": 6}})
     assert node.bills == [{"tokens": 0}, {"tokens": 6}]
 
 
+def test_an_estimate_that_begins_after_the_close_is_left_to_the_exit_too(node: Node) -> None:
+    program = f"""
+import signal
+{IMPORT}
+client = tallyhall.Client({node.url!r})
+hold = (scope := client.stream_reservation("w", {ONE})).__enter__()
+client.close()
+hold.estimate({{"tokens": 6}})
+signal.raise_signal(15)
+"""
+    assert subprocess.run([sys.executable, "-c", program], timeout=60).returncode == -15
+    assert node.bills == [{"tokens": 0}, {"tokens": 6}]
+
+
 def test_the_first_process_of_a_container_bills_no_estimate_at_its_own_signal(node: Node) -> None:
     """It outlives that signal, which the stand-in here ignores too."""
     node.run(f"""

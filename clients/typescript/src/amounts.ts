@@ -14,6 +14,10 @@ export function highest(totals: Amounts, others: Amounts): Amounts {
   return mapAmounts(totals, (n, meter) => Math.max(n, amountOf(others, meter)));
 }
 
+export function lowest(totals: Amounts, others: Amounts): Amounts {
+  return mapAmounts(totals, (n, meter) => Math.min(n, amountOf(others, meter)));
+}
+
 /** A meter may be called `constructor`, which every object inherits. */
 export function amountOf(amounts: Amounts, meter: string): number {
   return Number(amounts[meter]) || 0;

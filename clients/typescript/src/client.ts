@@ -1,4 +1,4 @@
-import { checkedAmounts, exceeds } from "./amounts.js";
+import { checkedAmounts } from "./amounts.js";
 import type { Amounts } from "./answers.js";
 import { Calls } from "./calls.js";
 import { settleKept } from "./kept-bill.js";
@@ -10,7 +10,7 @@ import { RefusedError, type Settled, type Work } from "./reservation.js";
 import { type Fallback, Scope } from "./scope.js";
 import { RECORD_PREFIX } from "./scope-log.js";
 import { Spool } from "./spool.js";
-import { UnbilledError, unsettled, watchOwnSignals } from "./unbilled.js";
+import { UnbilledError, unsettled } from "./unbilled.js";
 
 const GRACE_MS = 2_000;
 
@@ -149,9 +149,6 @@ export class Client extends Calls {
       await new Promise((resolve) => setTimeout(resolve, 5));
     }
     await Promise.all(scopes.map((scope) => scope.makeLastBill()));
-    if (scopes.some((scope) => exceeds(scope.estimated, scope.totals))) {
-      watchOwnSignals();
-    }
     const unstored = (await this.#spool?.close(GRACE_MS)) ?? [];
     const bills = [...scopes.flatMap((scope) => scope.unbilled), ...unstored];
     if (bills.length > 0) {

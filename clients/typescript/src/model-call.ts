@@ -36,7 +36,12 @@ export interface OpenAiReply {
   response?: { usage?: OpenAiUsage | null };
 }
 
-type Choice = { delta?: unknown; message?: unknown; finish_reason?: unknown } | null;
+type Choice = {
+  index?: unknown;
+  delta?: unknown;
+  message?: unknown;
+  finish_reason?: unknown;
+} | null;
 /** What may follow a usage: more text, another usage, or nothing. */
 type Next = "text" | "usage" | "nothing";
 export type Totals = [input: number, cached: number, output: number];
@@ -63,6 +68,8 @@ export class ModelCall {
   #outputIsCurrent = false;
   #hasTextSinceUsage = false;
   #knowsShape = false;
+  /** The indexes of the choices that have had a `finish_reason`. */
+  readonly #finished = new Set<unknown>();
 
   /** Make it once the model has taken the call. `prompt` is text, or messages and tools. */
   constructor(hold: Reservation, prompt: unknown = "") {
@@ -95,6 +102,8 @@ export class ModelCall {
     const goesOn = this.#hear(output) && follows === "text";
     if (usage) {
       this.#use(totalsIn(usage), follows);
+      // Such as embeddings, which have no output.
+      this.#inputIsFinal ||= this.#hasInput && isWhole(reply);
     }
     this.#count(goesOn);
     if (goesOn || isWhole(reply)) {
@@ -106,6 +115,7 @@ export class ModelCall {
   ended(output: unknown, totals: Totals): void {
     this.#hear(output);
     this.#use(totals, "nothing");
+    this.#inputIsFinal = this.#hasInput;
     this.#count(false);
   }
 
@@ -132,6 +142,12 @@ export class ModelCall {
     const choices = choicesOf(reply);
     if (isWhole(reply) || choices.length === 0) {
       return [[choices, reply.output], reply.usage, "nothing"];
+    }
+    if (choices.every((it) => this.#finished.has(it?.index)) && replyText(choices).length === 0) {
+      return [undefined, reply.usage, "nothing"];
+    }
+    for (const choice of choices.filter((it) => it?.finish_reason)) {
+      this.#finished.add(choice?.index);
     }
     return [choices, reply.usage, choices.every((it) => it?.finish_reason) ? "usage" : "text"];
   }
@@ -163,7 +179,7 @@ export class ModelCall {
     this.#cached = cached || this.#cached;
     if (input) {
       // Servers that give a usage in every chunk may name the cached part only in the last.
-      const mayBeFirst = follows ? follows === "text" : output <= 1 || this.#chunks === 1;
+      const mayBeFirst = follows ? follows === "text" : this.#chunks === 1;
       const isAlone = !this.#hasInput && !mayBeFirst;
       this.#inputIsFinal = output > 0 && (isAlone || follows === "nothing");
       [this.#input, this.#hasInput] = [input, true];
@@ -171,15 +187,17 @@ export class ModelCall {
   }
 
   #count(makesRoom: boolean): void {
-    const isApart = this.#hasInput && "cached_tokens" in this.#scope.totals;
+    const isApart = "cached_tokens" in this.#scope.totals;
     if (this.#adoptions !== this.#scope.adoptions) {
       this.#adoptions = this.#scope.adoptions;
       this.#billedInput = Math.max(this.#billedInput, this.#share.estimated.input_tokens ?? 0);
     }
     const unbilled = Math.max(0, this.#input - this.#billedInput);
-    const cached_tokens = isApart ? Math.min(this.#cached, unbilled) : 0;
+    const cached_tokens = isApart && this.#hasInput ? Math.min(this.#cached, unbilled) : 0;
     const output_tokens = this.#outputIsCurrent ? 0 : tokensIn(this.#bytes);
-    const isFinal = cached_tokens > 0 || (this.#inputIsFinal && !this.#hasTextSinceUsage);
+    // The only doubt about a usage's input is whether a part of it will turn out cached.
+    const isLast = this.#inputIsFinal && !this.#hasTextSinceUsage;
+    const isFinal = this.#hasInput && (cached_tokens > 0 || isLast || !isApart);
     const input: Amounts = { input_tokens: this.#input - cached_tokens };
     const least = Math.min(Math.max(0, this.#gaps - this.#output), output_tokens);
     const share: CallShare = {
@@ -214,7 +232,7 @@ function choicesOf({ choices }: OpenAiReply): Choice[] {
 
 function isWhole(reply: OpenAiReply): boolean {
   const has = (name: "delta" | "message") => choicesOf(reply).some((it) => it?.[name]);
-  return reply.object === "response" || (has("message") && !has("delta"));
+  return ["response", "list"].includes(`${reply.object}`) || (has("message") && !has("delta"));
 }
 
 function tokensIn(bytes: number): number {

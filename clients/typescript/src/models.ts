@@ -15,15 +15,44 @@ export function meterOpenAi<Chunk extends OpenAiReply>(
   stream: AsyncIterable<Chunk> & { controller: AbortController },
   prompt: unknown,
 ): ReadableStream<Chunk> {
-  const call = new ModelCall(hold, prompt);
+  const callOf = callsIn(stream as Helper, hold as Scope, prompt);
   hold.signal.addEventListener("abort", () => stream.controller.abort());
   if (hold.signal.aborted) {
     stream.controller.abort();
   }
-  // The package's `stream` helpers return before the model has taken the call.
-  const helper = stream as { on?(event: string, hear: (error: { status?: number }) => void): void };
-  helper.on?.("error", (error) => error.status && call.withdraw());
-  return hold.until(stream, (chunk) => call.openai(chunk));
+  return hold.until(stream, (chunk) => callOf(chunk).openai(chunk));
+}
+
+/** What the package's `stream` helpers and its tool runner have beside their chunks. */
+interface Helper {
+  on?(event: string, hear: (it: object) => void): void;
+  messages?: unknown[];
+}
+
+/**
+ * A helper returns before the model has taken its call, and a tool runner makes several calls.
+ * Their events run ahead of the reader. Chunks' ids cannot tell, since some servers change them.
+ */
+function callsIn(helper: Helper, scope: Scope, prompt: unknown): (chunk: object) => ModelCall {
+  const first = new ModelCall(scope, prompt);
+  const calls = new WeakMap<object, ModelCall>();
+  let newest: ModelCall | undefined;
+  let given = 0;
+  const begin = () => {
+    given = helper.messages?.length ?? 0;
+    return first;
+  };
+  helper.on?.("connect", () => {
+    if (!scope.hasEnded) {
+      newest = newest ? new ModelCall(scope, [prompt, helper.messages?.slice(given)]) : begin();
+    }
+  });
+  helper.on?.("chunk", (chunk) => {
+    newest ??= begin();
+    calls.set(chunk, newest);
+  });
+  helper.on?.("error", () => newest ?? first.withdraw());
+  return (chunk) => calls.get(chunk) ?? first;
 }
 
 interface AiSdkUsage {

@@ -1,3 +1,4 @@
+import { lowest } from "./amounts.js";
 import type { Amounts, Decision, Extension } from "./answers.js";
 import type { RecordOptions } from "./options.js";
 import { isBilled, isUndecided } from "./replies.js";
@@ -19,6 +20,11 @@ export function detailsOf({ subject, member, labels }: Details): Details {
   };
 }
 
+/** By a report's answer. A hold that is released after its expiry keeps that state. */
+export function wasReleased(answer: Decision | Extension | Settled): boolean {
+  return answer.status === "conflict" && (answer.hold === "released" || answer.hold === "expired");
+}
+
 export function billedBy(answer: Settled): Amounts {
   return ("billed" in answer && answer.billed) || ("amounts" in answer ? answer.amounts : {});
 }
@@ -27,7 +33,11 @@ export function billedBy(answer: Settled): Amounts {
 export class ScopeLog {
   admittedAt = new Date(0);
   expiresAt = new Date(0);
-  lines = new Map<string, { amounts: Amounts; decided_at: Date }>();
+  lines = new Map<string, { op: string; amounts: Amounts; decided_at: Date }>();
+  /** The final totals, if running reports were above them. */
+  loweredTo?: Amounts;
+  /** The scope's record key, once it needs one. */
+  recordKey = "";
 
   constructor(
     readonly workspace: string,
@@ -46,11 +56,16 @@ export class ScopeLog {
     }
     const isRelease = op === "release" && (isBilled(answer) || isUndecided(answer));
     const standsIn = op === "record" && `${body?.key}`.startsWith(RECORD_PREFIX);
-    if (isRelease || (standsIn && isBilled(answer) && !this.lines.has(""))) {
+    const isGone = (standsIn && isBilled(answer)) || (this.loweredTo && wasReleased(answer));
+    if (isRelease || (isGone && !this.lines.has(""))) {
       // The hold is gone, and its reports billed nothing.
       this.lines = new Map([["", this.#line("release", this.key, this.reserved)]]);
     }
     if (answer.status === "reported" || answer.status === "committed") {
+      if (op === "report" && answer.status === "committed") {
+        // A restore has brought the hold back.
+        this.lines.delete("");
+      }
       const line = this.#line(op, `${body?.key}`, billedBy(answer), answer.decided_at);
       const ending = answer.status === "committed" && { shortfall: answer.shortfall ?? {} };
       const place = `${answer.decided_at ?? "hold"} ${line.key}`;
@@ -70,9 +85,25 @@ export class ScopeLog {
     }
   }
 
-  unanswered({ call, key, amounts }: Bill) {
+  unanswered(bill: Bill) {
+    const isTakenBack = this.loweredTo && this.lines.has("") && bill.call === "report";
+    const { call, key, amounts } = isTakenBack ? this.asRecord(bill) : bill;
     const at = call === "record" ? new Date() : undefined;
     return { ...this.#line(call, key, amounts, at), answered: false };
+  }
+
+  asRecord(bill: Bill): Bill {
+    return { ...bill, call: "record", key: this.recordKey };
+  }
+
+  /** A restore bills a key's highest line. A running report has no `shortfall`. */
+  text(due: Bill[]): string[] {
+    const lines = [...this.lines.values()].map((line) =>
+      this.loweredTo && line.op === "report" && !("shortfall" in line)
+        ? { ...line, amounts: lowest(line.amounts, this.loweredTo) }
+        : line,
+    );
+    return [...lines, ...due.map((bill) => this.unanswered(bill))].map((it) => JSON.stringify(it));
   }
 
   #line(op: string, key: string, amounts: Amounts, at: Date | string = this.admittedAt) {

@@ -14,10 +14,10 @@ import type { Resender } from "./resender.js";
 import { RefusedError, type Reservation, type Settled, type Work } from "./reservation.js";
 import { Room } from "./room.js";
 import { unlessAborted, unrefTimer } from "./runtime.js";
-import { detailsOf, ScopeLog } from "./scope-log.js";
+import { detailsOf, ScopeLog, wasReleased } from "./scope-log.js";
 import type { Spool } from "./spool.js";
-import { type CallShare, recordKey, Tally, wasReleased, withoutMeter } from "./tally.js";
-import { type Bill, logUnbilled, sumOf, unsettled } from "./unbilled.js";
+import { type CallShare, recordKey, Tally, withoutMeter } from "./tally.js";
+import { type Bill, logUnbilled, sumOf, unsettled, watchOwnSignals } from "./unbilled.js";
 
 /**
  * Work that counts is stopped once it is silent for this long, or a time to live. A promise that
@@ -65,7 +65,6 @@ export class Scope implements Reservation {
   /** The totals in the spool, until the cluster has them. */
   #spooled?: Amounts;
   #isSpooled = false;
-  #recordKey?: string;
   #isAbandoned = false;
   #outlastsClient = false;
   readonly #log: ScopeLog;
@@ -121,9 +120,7 @@ export class Scope implements Reservation {
   }
 
   get logLines(): string[] {
-    const tally = this.#tally;
-    const due = tally.releases ? [] : tally.due().map((bill) => this.#log.unanswered(bill));
-    return [...this.#log.lines.values(), ...due].map((line) => JSON.stringify(line));
+    return this.#log.text(this.#tally.releases ? [] : this.#tally.due());
   }
 
   get totals(): Amounts {
@@ -141,13 +138,25 @@ export class Scope implements Reservation {
   /** Whether a closed client has left estimates, which one final report can bill. */
   get leavesEstimates(): boolean {
     const tally = this.#tally;
-    const isPlain = !this.unchecked && !exceeds(tally.sent, tally.estimated());
+    const isPlain =
+      !this.unchecked && !tally.billsAtOnce() && !exceeds(tally.sent, tally.estimated());
     return (
       this.#outlastsClient &&
-      tally.mayGetUsage() &&
+      (tally.mayGetUsage() || this.#hasEstimates) &&
       isPlain &&
       this.resender.destinations.length > 0
     );
+  }
+
+  get #hasEstimates(): boolean {
+    return exceeds(this.#tally.estimated(), this.#tally.totals);
+  }
+
+  /** They wait for the exit, also those of a model that begins to answer after the close. */
+  #watchEstimates(): void {
+    if (this.#outlastsClient && this.#hasEstimates) {
+      watchOwnSignals();
+    }
   }
 
   get estimated(): Amounts {
@@ -342,6 +351,7 @@ export class Scope implements Reservation {
   async makeLastBill(): Promise<unknown> {
     const [tally, spool] = [this.#tally, this.#fallback?.spool];
     this.#outlastsClient = true;
+    this.#watchEstimates();
     if (this.#isAbandoned || !tally.mayGetUsage()) {
       return this.settle(true);
     }
@@ -436,7 +446,7 @@ export class Scope implements Reservation {
     if (spool.denials.isClosed(workspace, details)) {
       return false;
     }
-    this.#recordKey = await recordKey(this.key);
+    this.#log.recordKey = await recordKey(this.key);
     this.unchecked = spool.allowance.take(this.key, this.#room.size);
     if (this.unchecked) {
       [this.#extendAt, this.#log.admittedAt] = [Number.POSITIVE_INFINITY, new Date()];
@@ -451,7 +461,11 @@ export class Scope implements Reservation {
     const [totals, bill] = this.#tally.beginBill();
     if (!this.unchecked) {
       const guard = this.#guard(totals);
-      const answer = await this.#send(bill, SPOOLED_BILL_MS);
+      let answer = await this.#send(bill, SPOOLED_BILL_MS);
+      if (this.#log.loweredTo && wasReleased(answer)) {
+        // The spool of a client that has closed would keep it, on a healthy cluster too.
+        answer = await this.#send(this.#log.asRecord(bill), SPOOLED_BILL_MS);
+      }
       clearTimeout(guard);
       if (isBilled(answer) && this.#tally.isDue(totals)) {
         this.#conclude(totals, answer);
@@ -466,7 +480,7 @@ export class Scope implements Reservation {
 
   #billFor(totals: Amounts): Bill {
     const bill = this.#tally.bill(totals);
-    return this.unchecked ? { ...bill, call: "record", key: `${this.#recordKey}` } : bill;
+    return this.unchecked ? this.#log.asRecord(bill) : bill;
   }
 
   #leaveToSpool(spool: Spool, totals: Amounts): Promise<void> {
@@ -475,6 +489,8 @@ export class Scope implements Reservation {
       // Work that goes on takes from the cap anew.
       spool.allowance.resize(this.key, totals);
       this.#room.size = totals;
+    } else if (this.#tally.hasEnded || this.#isAbandoned) {
+      spool.allowance.lowerTo(this.key, totals);
     }
     if (sumOf(totals) > 0) {
       this.#log.lines.set(bill.key, this.#log.unanswered(bill));
@@ -578,6 +594,7 @@ export class Scope implements Reservation {
 
   /** The work is not abandoned, nor will it be within `forMs`. */
   #stillWorking(forMs = 0): void {
+    this.#watchEstimates();
     const now = performance.now();
     this.#idleAt = Math.max(this.#idleAt, now + Math.max(forMs, this.#ttlMs, SILENCE_MS));
     if (!this.#timer) {
@@ -691,6 +708,7 @@ export class Scope implements Reservation {
     if (this.#tally.takesBack) {
       // The log must not hear of it, since the hold may yet be billed.
       const unlogged = new Calls((it) => this.resender.sendWithin(it, withinMs ?? Infinity));
+      this.#log.recordKey = await recordKey(this.key);
       const answer = await unlogged.release(workspace, key);
       if (isUndecided(answer) && !refusalBehind(answer)) {
         return answer;

@@ -4,7 +4,7 @@ import { type Prices, priced } from "./prices.js";
 import { isBilled } from "./replies.js";
 import type { Call } from "./request.js";
 import type { Settled } from "./reservation.js";
-import { billedBy, RECORD_PREFIX, type ScopeLog } from "./scope-log.js";
+import { billedBy, RECORD_PREFIX, type ScopeLog, wasReleased } from "./scope-log.js";
 import { type Bill, sumOf } from "./unbilled.js";
 
 /** The cluster may forget a key a day after its hold ends, and a bill is resent for an hour. */
@@ -170,6 +170,9 @@ export class Tally {
   end(succeeded: boolean): void {
     this.adopt(true);
     this.takesBack = this.#canTakeBack() && exceeds(this.sent, this.totals);
+    if (this.takesBack) {
+      this.log.loweredTo = this.totals;
+    }
     if (succeeded && !this.counts) {
       this.totals = this.exact = this.log.reserved;
     }
@@ -280,11 +283,6 @@ function replacing(sums: Amounts, old: Amounts, next: Amounts): Amounts {
   return mapAmounts({ ...sums, ...next }, (_, meter) =>
     Math.max(0, amountOf(sums, meter) + amountOf(next, meter) - amountOf(old, meter)),
   );
-}
-
-/** By a report's answer. A hold that is released after its expiry keeps that state. */
-export function wasReleased(answer: Decision | Extension | Settled): boolean {
-  return answer.status === "conflict" && (answer.hold === "released" || answer.hold === "expired");
 }
 
 /** After `no_limit`, if other meters have work. A report must still name them all. */

@@ -1,5 +1,5 @@
 /** Who may work unchecked while the cluster is away, and how much. */
-import { amountOf, exceeds, highest, mapAmounts } from "./amounts.js";
+import { amountOf, exceeds, highest, lowest, mapAmounts } from "./amounts.js";
 import type { Amounts, Denied } from "./answers.js";
 import { refusalBehind } from "./doubt.js";
 import type { AnyAnswer } from "./replies.js";
@@ -45,6 +45,13 @@ export class Allowance {
 
   raiseTo(key: string, work: Amounts): void {
     this.resize(key, highest(work, this.#shares.get(key) ?? {}));
+  }
+
+  lowerTo(key: string, work: Amounts): void {
+    const share = this.#shares.get(key);
+    if (share) {
+      this.resize(key, lowest(share, work));
+    }
   }
 
   /** A share that is larger than a bill waits for its scope's next one. */

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { EventEmitter } from "node:events";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { ModelCall, meterAiSdk, meterOpenAi } from "tallyhall";
@@ -6,6 +7,7 @@ import { promptText, replyText, utf8Length } from "../dist/model-text.js";
 import { ALLOWED, agree, REPORTED, scripted } from "./script.js";
 
 const TOKENS = { input_tokens: 9, output_tokens: 9 };
+const WITH_CACHE = { ...TOKENS, cached_tokens: 0 };
 const TEXTS = JSON.parse(readFileSync(new URL("../../conformance/texts.json", import.meta.url)));
 
 async function billOf(work, options = {}, answer = agree) {
@@ -36,13 +38,76 @@ test("a hang-up before the headers pays for its prompt, and a call that fails do
   assert.deepEqual(await billOf(step(false)), [0, 0]);
 });
 
-test("a helper's stream that the model turns away costs nothing", async () => {
-  const work = (hold) => {
-    const helper = Object.assign(ReadableStream.from([]), { controller: new AbortController() });
-    helper.on = (_, hear) => hear({ status: 400 });
-    return meterOpenAi(hold, helper, "word").cancel();
-  };
-  assert.deepEqual(await billOf(work), [0, 0]);
+/** As the `openai` package's helpers do, it has these events before its reader gets a chunk. */
+async function readHelper(hold, events) {
+  const chunks = events.filter(([name]) => name === "chunk").map(([, chunk]) => chunk);
+  const helper = Object.assign(new EventEmitter(), {
+    controller: new AbortController(),
+    messages: [{ content: "word" }],
+    [Symbol.asyncIterator]: () => ReadableStream.from(chunks).values(),
+  });
+  const reply = meterOpenAi(hold, helper, "word");
+  for (const [name, it] of events) {
+    name === "message" ? helper.messages.push(it) : helper.emit(name, it);
+  }
+  await reply.pipeTo(new WritableStream());
+}
+
+const usageChunk = (prompt_tokens, completion_tokens, id) => [
+  "chunk",
+  { id, choices: [], usage: { prompt_tokens, completion_tokens } },
+];
+const FIRST_CALL = [["connect"], usageChunk(100, 20)];
+const HELPERS = {
+  "the model turns it away": [[["error", { status: 400 }]], [0, 0]],
+  "the model is down": [[["error", new Error("refused")]], [0, 0]],
+  "it breaks after the model took it": [
+    [["connect"], ["error", new Error("reset")]],
+    [1, 0],
+  ],
+  "it makes two calls": [
+    [...FIRST_CALL, ["connect"], usageChunk(130, 5)],
+    [230, 25],
+  ],
+  "its second call is turned away": [
+    [...FIRST_CALL, ["error", { status: 400 }]],
+    [100, 20],
+  ],
+  "its second call has no usage": [
+    [...FIRST_CALL, ["message", { content: "sunshine" }], ["connect"]],
+    [103, 20],
+  ],
+  "the ids of one call change": [
+    [...FIRST_CALL, usageChunk(100, 21, "other")],
+    [100, 21],
+  ],
+};
+
+for (const [name, [events, bill]] of Object.entries(HELPERS)) {
+  test(`a helper's stream is billed its calls if ${name}`, async () => {
+    assert.deepEqual(await billOf((hold) => readHelper(hold, events)), bill);
+  });
+}
+
+test("a usage's input is exact unless a part of it may yet turn out cached", async () => {
+  const running = { choices: [{ delta: { content: "word" } }], usage: { prompt_tokens: 7 } };
+  const embedding = { object: "list", data: [], usage: { prompt_tokens: 7 } };
+  const cases = [
+    [TOKENS, running, 7],
+    [WITH_CACHE, running, 0],
+    [WITH_CACHE, embedding, 7],
+  ];
+  for (const [amounts, reply, exact] of cases) {
+    await scripted(60_000, ALLOWED, agree).client.withStreamReservation(
+      "w",
+      amounts,
+      {},
+      (hold) => {
+        new ModelCall(hold, "word").openai(reply);
+        assert.equal(hold.totals.input_tokens, exact);
+      },
+    );
+  }
 });
 
 test("a whole reply is billed its usage, and the next step waits for room", async () => {
@@ -58,7 +123,7 @@ test("a whole reply is billed its usage, and the next step waits for room", asyn
 
 test("a usage after the estimates were billed bills no token twice", async () => {
   const { client, sent } = scripted(60_000, ALLOWED, agree);
-  await client.withStreamReservation("w", { ...TOKENS, cached_tokens: 0 }, {}, async (hold) => {
+  await client.withStreamReservation("w", WITH_CACHE, {}, async (hold) => {
     const call = new ModelCall(hold, "word".repeat(10));
     await hold.settleAtExit();
     call.used(12, 8, 5);

@@ -107,10 +107,12 @@ test("an exit names the work that was counted after closing", async () => {
 
 for (const ending of ["exit()", "kill(process.pid)"]) {
   test(`a close leaves estimates to process.${ending}, which bills them`, (t) =>
-    billsEstimatesAt(ending, t));
+    billsEstimatesAt(ending, "hold.estimate({ tokens: 7 }); await client.close();", t));
+  test(`process.${ending} bills estimates that began after the close`, (t) =>
+    billsEstimatesAt(ending, "await client.close(); hold.estimate({ tokens: 7 });", t));
 }
 
-async function billsEstimatesAt(ending, t) {
+async function billsEstimatesAt(ending, work, t) {
   const reports = [];
   const node = createServer(async (request, response) => {
     const body = JSON.parse(await text(request));
@@ -126,8 +128,7 @@ async function billsEstimatesAt(ending, t) {
     import { Client } from "${new URL("../dist/index.js", import.meta.url)}";
     const client = new Client("http://127.0.0.1:${node.address().port}", { timeoutMs: 60_000 });
     await client.withStreamReservation("w", { tokens: 9 }, {}, async (hold) => {
-      hold.estimate({ tokens: 7 });
-      await client.close();
+      ${work}
       process.${ending};
       await new Promise((resolve) => setTimeout(resolve, 60_000));
     });`;

@@ -27,7 +27,7 @@ from tallyhall._calls import subject_key
 from tallyhall._models import ModelCall
 from tallyhall._prices import PriceList, Prices
 from tallyhall._reservations import AsyncReservation, Reservation
-from tallyhall._tally import record_key
+from tallyhall._scope_log import record_key
 from tallyhall._unchecked import Unchecked
 
 __all__ = [

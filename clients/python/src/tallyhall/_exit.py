@@ -48,6 +48,8 @@ def make_last_bills(scopes: list[Scope]) -> None:
 
 def after_use(scope: Scope, amount: int) -> None:
     """Once the last bills are made, the process may end at any moment."""
+    if scope.outlasts_client:
+        watch_estimates([scope])
     if scope.pid in _sealed:
         is_daemon = threading.current_thread().daemon
         # An outage must not cost a timeout for each `use`.

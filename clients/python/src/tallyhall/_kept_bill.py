@@ -13,7 +13,8 @@ from tallyhall._answers import Amounts, Answer, Labels, check_amounts
 from tallyhall._call import Call
 from tallyhall._calls import BUILD
 from tallyhall._resending import Resender, Steps
-from tallyhall._tally import KEY_SECONDS, beyond, record_key
+from tallyhall._scope_log import record_key
+from tallyhall._tally import KEY_SECONDS, beyond
 
 
 @dataclass(frozen=True)

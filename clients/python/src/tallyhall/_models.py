@@ -34,6 +34,8 @@ class ModelCall:
         self._billed_input = self._adoptions = 0
         self._has_input = self._input_is_final = self._output_is_current = False
         self._has_text_since_usage = self._knows_shape = False
+        # The indexes of the choices that have had a `finish_reason`.
+        self._finished: set[object] = set()
         self._count(makes_room=True)
 
     def heard(self, output: object) -> None:
@@ -58,6 +60,8 @@ class ModelCall:
         has_text = self._hear(output)
         if usage:
             self._use(*_totals_in(usage), follows)
+            # Such as embeddings, which have no output.
+            self._input_is_final |= self._has_input and _is_whole(reply)
         goes_on = has_text and follows == "text"
         self._count(makes_room=goes_on)
         if goes_on or _is_whole(reply):
@@ -76,6 +80,9 @@ class ModelCall:
         choices = field(reply, "choices") or []
         if _is_whole(reply) or not choices:
             return choices or field(reply, "output"), usage, "nothing"
+        if all(field(it, "index") in self._finished for it in choices) and not reply_text(choices):
+            return None, usage, "nothing"
+        self._finished |= {field(it, "index") for it in choices if field(it, "finish_reason")}
         is_finished = all(field(choice, "finish_reason") for choice in choices)
         return choices, usage, "usage" if is_finished else "text"
 
@@ -99,20 +106,23 @@ class ModelCall:
         self._cached = cached or self._cached
         if input_tokens:
             # Servers that give a usage in every chunk may name the cached part only in the last.
-            may_be_first = follows == "text" if follows else output <= 1 or self._chunks == 1
+            may_be_first = follows == "text" if follows else self._chunks == 1
             is_alone = not (self._has_input or may_be_first)
             self._input_is_final = bool(output) and (is_alone or follows == "nothing")
             self._input, self._has_input = input_tokens, True
 
     def _count(self, *, makes_room: bool) -> None:
-        is_apart = self._has_input and _CACHED in self._hold._scope.log.reserved
+        is_apart = _CACHED in self._hold._scope.log.reserved
         if self._adoptions != (adoptions := self._hold._scope.tally.adoptions):
             self._billed_input = max(self._billed_input, self._share.estimated.get(_INPUT, 0))
             self._adoptions = adoptions
-        cached = min(self._cached, max(0, self._input - self._billed_input)) if is_apart else 0
+        unbilled = max(0, self._input - self._billed_input)
+        cached = min(self._cached, unbilled) if is_apart and self._has_input else 0
         counted: Amounts = {_OUTPUT: self._output} | ({_CACHED: cached} if cached else {})
         estimated = {_OUTPUT: 0 if self._output_is_current else _tokens_in(self._bytes)}
-        is_final = cached or (self._input_is_final and not self._has_text_since_usage)
+        # The only doubt about a usage's input is whether a part of it will turn out cached.
+        is_last = self._input_is_final and not self._has_text_since_usage
+        is_final = self._has_input and (cached or is_last or not is_apart)
         (counted if is_final else estimated)[_INPUT] = self._input - cached  # type: ignore[index]
         least = min(max(0, self._gaps - self._output), estimated[_OUTPUT])
         share = CallShare(counted, estimated, {_OUTPUT: least})
@@ -127,7 +137,7 @@ def _is_whole(reply: object) -> bool:
     choices = field(reply, "choices") or []
     is_piece = any(field(choice, "delta") is not None for choice in choices)
     has_message = any(field(choice, "message") is not None for choice in choices)
-    return field(reply, "object") == "response" or (has_message and not is_piece)
+    return field(reply, "object") in ("response", "list") or (has_message and not is_piece)
 
 
 def _totals_in(usage: object) -> tuple[int, int, int]:

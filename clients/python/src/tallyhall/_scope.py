@@ -23,9 +23,9 @@ from tallyhall._prices import Prices
 from tallyhall._resending import RefusedInDoubt, Resender, Steps
 from tallyhall._room import Room
 from tallyhall._runner import Send, background
-from tallyhall._scope_log import DETAILS, ScopeLog
+from tallyhall._scope_log import DETAILS, ScopeLog, record_key, was_released
 from tallyhall._spool import Spool
-from tallyhall._tally import Tally, beyond, highest, record_key, was_released
+from tallyhall._tally import Tally, beyond, highest
 
 # A kill may lose a second of work, of which some is slack for a copy, a late timer and the way.
 REPORT_SECONDS = 0.7
@@ -312,6 +312,10 @@ class Scope:
         if not self.unchecked:
             background().start(self._guard(totals, time.monotonic()), self.send, GUARD_SECONDS)
             answer = yield from self._send_bill(bill, SPOOLED_BILL_SECONDS)
+            if self.log.lowered_to and was_released(answer):
+                # The spool of a client that has closed would keep it, on a healthy cluster too.
+                record = replace(bill, call="record", key=record_key(self.key))
+                answer = yield from self._send_bill(record, SPOOLED_BILL_SECONDS)
             with self.lock:
                 if answer and self.tally.is_due(totals):
                     self._conclude(totals, answer)
@@ -331,6 +335,8 @@ class Scope:
             # Work that goes on takes from the cap anew.
             spool.allowance.resize(self.key, totals)
             self.room.size = totals
+        elif self.tally.has_ended:
+            spool.allowance.lower_to(self.key, totals)
         spool.take_over(self._kept(totals), bill)
         if any(totals.values()):
             self.log.lines[bill.key] = self.log.unanswered(bill)

@@ -1,6 +1,5 @@
 """What a scope's work has used, and which bill is due for it. The scope's lock guards it."""
 
-import hashlib
 import time
 import uuid
 from dataclasses import dataclass, replace
@@ -8,20 +7,10 @@ from datetime import UTC, datetime, timedelta
 
 from tallyhall._answers import MAX_AMOUNT, Amounts, Answer, Bill
 from tallyhall._prices import Prices, priced
-from tallyhall._scope_log import RECORD_PREFIX, ScopeLog, billed_by
+from tallyhall._scope_log import ScopeLog, billed_by, record_key, was_released
 
 # The cluster may forget a key a day after its hold ends, and a bill is resent for an hour.
 KEY_SECONDS = 23 * 3_600
-
-
-def record_key(key: str) -> str:
-    """The key under which work is recorded if the hold of `key` was released or is missing."""
-    return RECORD_PREFIX + hashlib.sha256(key.encode()).hexdigest()
-
-
-def was_released(answer: Answer) -> bool:
-    """By a report's answer. A hold that is released after its expiry keeps that state."""
-    return answer.status == "conflict" and answer.hold in ("released", "expired")
 
 
 @dataclass(frozen=True)
@@ -146,6 +135,8 @@ class Tally:
     def end(self, *, succeeded: bool) -> None:
         self.adopt(estimates=True)
         self.takes_back = self._can_take_back() and any(beyond(self.sent, self.totals).values())
+        if self.takes_back:
+            self._log.lowered_to = self.totals
         if succeeded and not self.counts:
             self.totals = self.exact = dict(self._log.reserved)
         self.releases = not (succeeded or self.counts)

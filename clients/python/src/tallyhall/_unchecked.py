@@ -71,6 +71,11 @@ class Allowance:
         with self._lock:
             self.resize(key, self._shares.get(key, Counter()) | Counter(work))
 
+    def lower_to(self, key: str, work: Amounts) -> None:
+        with self._lock:
+            if key in self._shares:
+                self.resize(key, self._shares[key] & Counter(work))
+
     def give_back(self, key: str, up_to: Amounts | None = None) -> None:
         """A share that is larger than a bill waits for its scope's next one."""
         with self._lock:

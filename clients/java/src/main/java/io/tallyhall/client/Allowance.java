@@ -46,6 +46,13 @@ final class Allowance {
     resize(key, work.atLeast(shares.getOrDefault(key, Amounts.NONE)));
   }
 
+  synchronized void lowerTo(String key, Amounts work) {
+    Amounts share = shares.get(key);
+    if (share != null) {
+      resize(key, share.map((meter, taken) -> Math.min(taken, work.get(meter))));
+    }
+  }
+
   /** A share that is larger than a bill waits for its scope's next one. */
   synchronized void billed(String key, Amounts totals) {
     if (shares.getOrDefault(key, Amounts.NONE).beyond(totals).isZero()) {

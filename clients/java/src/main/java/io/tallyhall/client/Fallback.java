@@ -78,6 +78,18 @@ final class Fallback {
         new KeptBill(reserve, totals, unchecked, /* running= */ true), keepsEstimates);
   }
 
+  /** A final bill that releases the hold first. Gives false if the spool did not take it. */
+  synchronized CompletableFuture<Boolean> keepTakeBack(Amounts totals) {
+    spooled = totals;
+    var kept = new KeptBill(reserve, totals, /* unchecked= */ true, /* running= */ false);
+    return spool.keep(kept, keepsEstimates);
+  }
+
+  /** The work has ended or been abandoned, and needs no room that it has not used. */
+  void giveBackRoom(Amounts totals) {
+    spool.allowance.lowerTo(reserve.key(), totals);
+  }
+
   synchronized void heard(Decision decision) {
     if (decision.answer() instanceof Answer.Reported reported) {
       madeSafe(reported.amounts());

@@ -45,6 +45,7 @@ final class HoldKeeper {
   private @Nullable Asked awaited;
   private long heardAtMs = Long.MIN_VALUE;
   private Amounts reported;
+  private Amounts logged = Amounts.NONE;
   private long extendAtMs = Long.MAX_VALUE;
   private long abandonedAtMs = Long.MIN_VALUE;
   private boolean isAbandoned;
@@ -134,6 +135,7 @@ final class HoldKeeper {
     }
     if (hasWork && client.scopes.billsEachUse) {
       client.scopes.bill(List.of(this));
+      logUnsafeEstimates();
     }
   }
 
@@ -326,20 +328,27 @@ final class HoldKeeper {
             });
   }
 
-  /** Those that nothing holds, since they could not be taken back if the usage came after all. */
+  /**
+   * Those that nothing holds, since they could not be taken back if the usage came after all. They
+   * are logged again whenever they have doubled.
+   */
   synchronized void logUnsafeEstimates() {
     boolean isLeftToSpool = isUnchecked() || pledgeHadNoAnswer;
     Amounts kept = fallback != null && isLeftToSpool ? fallback.totalsOf(tally) : tally.forReport();
-    if (tally.awaitsUsage() && kept.equals(tally.totals())) {
-      Bill bill = biller.billFor(tally.estimated());
-      client.scopes.log(
-          System.Logger.Level.WARNING, "the exit may cut off ", bill, "no usage had come");
+    Amounts estimated = tally.estimated();
+    boolean hasDoubled = !estimated.beyond(logged).beyond(logged).isZero();
+    if (tally.awaitsUsage() && kept.equals(tally.totals()) && hasDoubled) {
+      logged = estimated;
+      client.scopes.warnOfHalt(biller.billFor(estimated), "no usage had come");
     }
   }
 
   /** Ends when the totals so far are billed or logged. The work may go on. */
   private synchronized CompletableFuture<Void> billNow() {
-    tally.adopt(isAbandoned);
+    Amounts totals = tally.adopt(isAbandoned);
+    if (fallback != null && (isAbandoned || tally.ended.isDone())) {
+      fallback.giveBackRoom(totals);
+    }
     if (biller.onlyLogs) {
       biller.logOwed("an earlier bill had no answer");
       return completedFuture(null);

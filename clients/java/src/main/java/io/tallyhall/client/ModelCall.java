@@ -81,7 +81,7 @@ public final class ModelCall {
     cached = cachedTokens > 0 ? cachedTokens : cached;
     if (inputTokens > 0) {
       // Servers that give a usage in every chunk may name the cached part only in the last.
-      inputIsFinal = !hasInput && outputTokens > 1 && chunks != 1;
+      inputIsFinal = !hasInput && outputTokens > 0 && chunks != 1;
       input = inputTokens;
       hasInput = true;
     }
@@ -91,6 +91,11 @@ public final class ModelCall {
     }
   }
 
+  /** Whether a scope with these totals has a call's meters, and nothing on them yet. */
+  static boolean isYetToCome(Amounts totals) {
+    return totals.has(INPUT) && totals.has(OUTPUT) && totals.get(INPUT) + totals.get(OUTPUT) == 0;
+  }
+
   private void count(boolean makesRoom) {
     int adoptionsBefore = adoptions;
     adoptions = keeper.tally.adoptions();
@@ -98,9 +103,12 @@ public final class ModelCall {
       billedInput = Math.max(billedInput, share.estimated().get(INPUT));
     }
     long unbilled = Math.max(0, input - billedInput);
-    long apart = hasInput && keeper.reserve.amounts().has(CACHED) ? Math.min(cached, unbilled) : 0;
+    boolean isApart = keeper.reserve.amounts().has(CACHED);
+    long apart = isApart && hasInput ? Math.min(cached, unbilled) : 0;
     long unsure = outputIsCurrent ? 0 : tokensIn(bytes);
-    boolean isFinal = apart > 0 || (inputIsFinal && !hasTextSinceUsage);
+    // The only doubt about a usage's input is whether a part of it will turn out cached.
+    boolean isLast = inputIsFinal && !hasTextSinceUsage;
+    boolean isFinal = hasInput && (apart > 0 || isLast || !isApart);
     Amounts prompt = Amounts.of(INPUT, input - apart);
     Amounts counted = Amounts.of(CACHED, apart).withoutZeros().atLeast(Amounts.of(OUTPUT, output));
     Amounts estimated = Amounts.of(OUTPUT, unsure);

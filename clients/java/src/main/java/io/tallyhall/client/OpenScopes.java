@@ -28,6 +28,9 @@ final class OpenScopes {
   /** Other exit hooks may let work go on, and the JVM halts unannounced when the last ends. */
   volatile boolean billsEachUse;
 
+  /** The exit hook may wait for no bill that begins from now on. */
+  volatile boolean mayHalt;
+
   private volatile boolean exiting;
   private final ClientThread thread;
   private final long longestBillMs;
@@ -52,7 +55,7 @@ final class OpenScopes {
       try {
         Runtime.getRuntime().addShutdownHook(exitHook);
       } catch (IllegalStateException hooksHaveStarted) {
-        closing = exiting = billsEachUse = true;
+        closing = exiting = billsEachUse = mayHalt = true;
       }
     }
   }
@@ -103,6 +106,10 @@ final class OpenScopes {
     }
   }
 
+  void warnOfHalt(Bill bill, Object cause) {
+    log(Level.WARNING, "the exit may cut off ", bill, cause);
+  }
+
   /** Says whether the bill has any work. */
   boolean log(Level level, String action, Bill bill, Object cause) {
     if (bill.call().amounts().isZero()) {
@@ -126,9 +133,20 @@ final class OpenScopes {
     letWorkEnd();
     billsEachUse = true;
     bill(owing());
-    // For work that ended meanwhile.
-    bill(owing());
     owing().forEach(HoldKeeper::logUnsafeEstimates);
+    mayHalt = true;
+    awaitEndedWork();
+  }
+
+  /** Looks for a moment at which no bill is under way, for the halt to fall in. */
+  private void awaitEndedWork() {
+    Set<HoldKeeper> seen = new HashSet<>();
+    long untilMs = ClientThread.nowMs() + GRACE_MS;
+    List<HoldKeeper> ended;
+    do {
+      ended = owing().stream().filter(it -> it.tally.ended.isDone() && seen.add(it)).toList();
+      bill(ended);
+    } while (!ended.isEmpty() && ClientThread.nowMs() < untilMs);
   }
 
   private void letWorkEnd() {

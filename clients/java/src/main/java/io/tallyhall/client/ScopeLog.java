@@ -24,6 +24,9 @@ final class ScopeLog {
   private final List<Line> lines = new ArrayList<>();
   private long admittedAtMs;
 
+  /** The final totals, if running reports were above them. */
+  private @Nullable Amounts loweredTo;
+
   ScopeLog(Decide reserve) {
     this.reserve = reserve;
   }
@@ -45,6 +48,11 @@ final class ScopeLog {
       put(new Line(bill, bill.amounts(), timeMs, UNANSWERED));
     }
     return bill;
+  }
+
+  /** A restore bills a key's highest line, so no running report may show more than these. */
+  synchronized void lowerTo(Amounts totals) {
+    loweredTo = totals;
   }
 
   /** The hold is gone, and has billed none of its reports. */
@@ -92,13 +100,20 @@ final class ScopeLog {
     lines.add(line);
   }
 
+  private Amounts shown(Line line) {
+    Amounts most = loweredTo;
+    return most != null && line.call.op() == Op.REPORT && line.outcome.isEmpty()
+        ? line.amounts.map((meter, total) -> Math.min(total, most.get(meter)))
+        : line.amounts;
+  }
+
   private String json(Line line) {
     return "{\"workspace\":%s,\"key\":%s,\"op\":%s,\"amounts\":%s,\"decided_at\":\"%s\"%s}"
         .formatted(
             Json.write(line.call.workspace()),
             Json.write(line.call.key()),
             Json.write(line.call.op().name().toLowerCase(Locale.ROOT)),
-            json(line.amounts),
+            json(shown(line)),
             Instant.ofEpochMilli(line.timeMs),
             line.outcome
                 + field("subject", reserve.party().subject())

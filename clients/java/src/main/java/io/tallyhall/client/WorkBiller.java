@@ -147,9 +147,32 @@ final class WorkBiller {
       return completedFuture(null);
     }
     Decide bill = take();
+    Amounts totals = taken;
     underWay = bill;
+    if (tally.takesBack) {
+      log.lowerTo(totals);
+    }
+    return tally.takesBack && client.scopes.mayHalt
+        ? keepTakeBack(bill).thenCompose(kept -> bill(bill, totals))
+        : bill(bill, totals);
+  }
+
+  /** The JVM may halt between the release and the record, when nothing else has the work. */
+  private CompletableFuture<Void> keepTakeBack(Decide bill) {
+    return (fallback == null ? completedFuture(false) : fallback.keepTakeBack(bill.amounts()))
+        .thenCompose(
+            isKept -> {
+              if (!isKept) {
+                client.scopes.warnOfHalt(new Bill(bill, reserve), "a usage below its estimate");
+              }
+              // What follows must not run on the spool's thread.
+              return client.thread.after(0);
+            });
+  }
+
+  private CompletableFuture<Void> bill(Decide bill, Amounts totals) {
     if (fallback != null && (fallback.unchecked || bill.op() != Op.RECORD)) {
-      return billOrSpool(fallback, bill, taken);
+      return billOrSpool(fallback, bill, totals);
     }
     return send(bill, true)
         .thenCompose(
@@ -165,12 +188,17 @@ final class WorkBiller {
       return leaveTo(spool, bill);
     }
     Future<?> guard = spool.guard(client.thread, tally, totals);
+    boolean takesBack = tally.takesBack;
     return onCappedMeters(
             bill, call -> decide(call, it -> calls.decideWithin(it, Fallback.BILL_MS)))
         .thenCompose(
             decision -> {
               guard.cancel(false);
-              if (!decision.isSettled()) {
+              if (takesBack && decision.holdWasReleased()) {
+                // The spool of a client that has closed would keep it, on a healthy cluster too.
+                Decide record = log.sentInstead(new Bill(bill, reserve).asRecord());
+                return billOrSpool(spool, record, totals);
+              } else if (!decision.isSettled()) {
                 return leaveTo(spool, bill);
               }
               spool.billed(totals, tally.ended.isDone() && totals.equals(tally.totals()));
@@ -304,7 +332,8 @@ final class WorkBiller {
     } else if (!bill.amounts().beyond(done.billed()).isZero()) {
       Amounts rest = bill.amounts().beyond(done.billed());
       Decide record = Bill.record(reserve, TallyhallClient.newKey(), rest);
-      giveUp(records() ? record.firstSentAt(bill.firstSentAtMs()) : bill, "no_limit");
+      boolean isRecorded = records() || bill.op() == Op.RECORD;
+      giveUp(isRecorded ? record.firstSentAt(bill.firstSentAtMs()) : bill, "no_limit");
     }
     if (decision.isUndecided() && client.scopes.billsEachUse) {
       logOwed("an earlier bill had no answer");

@@ -99,9 +99,9 @@ final class WorkTally {
     return adoptions;
   }
 
-  /** Whether it has estimates, and an open hold on which a usage could replace them. */
+  /** Whether it has or expects estimates, and an open hold on which a usage could replace them. */
   synchronized boolean mayGetUsage() {
-    return hasEstimated && canTakeBack();
+    return (hasEstimated || (counts && ModelCall.isYetToCome(exact))) && canTakeBack();
   }
 
   /** The JVM may halt unannounced, or a usage may come. From now on the hold gets estimates. */
