@@ -61,10 +61,11 @@ export class Nodes {
     return true;
   }
 
-  answered(url: string, answer: AnyAnswer): void {
+  /** A full node is deciding other calls, and asks to be left if another has more room. */
+  answered(url: string, answer: AnyAnswer, isFull = false): void {
     const credit = this.#credit.get(url) ?? 0;
     this.#silentAt.delete(url);
-    if (answer.ticket !== undefined || !isUndecided(answer)) {
+    if (isFull || answer.ticket !== undefined || !isUndecided(answer)) {
       this.#decidedAt.set(url, performance.now());
       this.#credit.set(url, Math.min(credit + 1, MOST_CREDIT));
     } else if (msSince(this.#decidedAt.get(url)) > WORKING_MS) {

@@ -34,6 +34,11 @@ export class Batch {
   hasFailed = false;
   /** The node has asked that later requests go to another. */
   isAskedToLeave = false;
+  /** The most calls that a full node allows a batch. It is 0 while the node has room. */
+  callsInATurn = 0;
+  /** A full node may refuse it unread. */
+  isPaced = false;
+  readonly #clientTimeoutMs: number;
   /** Hanging up would cost a connection, whose handshake may never fit in a short timeout. */
   readonly #isKeptOpen: boolean;
   readonly #entries: Entry[];
@@ -42,6 +47,7 @@ export class Batch {
   constructor(entries: Entry[], node: string, clientTimeoutMs: number, listener: Listener) {
     const { call } = (entries[0] as Entry).first;
     this.#isKeptOpen = clientTimeoutMs < SHORT_TIMEOUT_MS && (isDecision(call) || isRead(call));
+    this.#clientTimeoutMs = clientTimeoutMs;
     this.unanswered = [...entries];
     this.#entries = entries;
     this.node = node;
@@ -93,6 +99,7 @@ export class Batch {
           code = status;
           keepHighestEpoch(http.headers, header(EPOCH));
           this.isAskedToLeave = header("tallyhall-elsewhere") !== "";
+          this.callsInATurn = Number(/^\d{1,9}$/.exec(header("tallyhall-full")) ?? 0);
           isStream =
             code === 200 && this.#entries.length > 1 && header("content-type").startsWith(NDJSON);
         },
@@ -120,6 +127,12 @@ export class Batch {
     const numbers = numbersHeader(this.#entries.map(({ first }) => first.call.number ?? 0));
     const headers = { ...headersFor(http, this.node), ...numbers };
     const { call, content, ticket } = (this.#entries[0] as Entry).first;
+    if (isDecision(call)) {
+      headers["tallyhall-timeout"] = String(Math.ceil(Math.min(this.#clientTimeoutMs, 60_000)));
+    }
+    if (this.isPaced) {
+      headers["tallyhall-paced"] = "true";
+    }
     let [path, body] = [pathOf(call), content];
     if (this.#entries.length > 1) {
       const items = this.#entries.map(

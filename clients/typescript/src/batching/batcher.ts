@@ -1,9 +1,10 @@
 import { resolvesDoubt } from "../doubt.js";
 import type { Nodes } from "../nodes.js";
 import { type AnyAnswer, isUndecided } from "../replies.js";
-import { isDecision, isFinishOnly, joinKeyOf } from "../request.js";
+import { isDecision, isFinishOnly, joinKeyOf, workspaceOf } from "../request.js";
 import { Batch, type Http, headersFor, SHORT_TIMEOUT_MS } from "./batch.js";
 import { type Attempt, drop, Entry } from "./entry.js";
+import { Pace } from "./pace.js";
 import { getsLonger, Patience } from "./patience.js";
 import { Window } from "./window.js";
 
@@ -30,7 +31,10 @@ export class Batcher {
   readonly #patient = new Window(MAX_BATCH_SIZE, (entry) => this.#forget(entry));
   /** For copies, which must not wait behind the batches that a silent node has taken. */
   readonly #spare = new Window(MAX_BATCH_SIZE, (entry) => this.#forget(entry));
-  readonly #windows = [this.#batched, this.#patient, this.#single, this.#spare];
+  readonly #pace: Pace;
+  /** For the workspaces that a full node has refused, so that no other is held back. */
+  readonly #paced: Window;
+  readonly #windows: Window[];
   /** The latest entry under each key. Of two different requests with one key, one can be joined. */
   readonly #joinable = new Map<string, Entry>();
   readonly #underWay = new Set<Batch>();
@@ -45,14 +49,20 @@ export class Batcher {
     this.#nodes = nodes;
     this.#http = http;
     this.#patience = new Patience(nodes.urls);
+    this.#pace = new Pace(clientTimeoutMs, MAX_BATCH_SIZE);
+    this.#paced = new Window(MAX_BATCH_SIZE, (entry) => this.#forget(entry), this.#pace);
+    this.#windows = [this.#batched, this.#paced, this.#patient, this.#single, this.#spare];
   }
 
   readonly add = (attempt: Attempt): void => {
     const { call } = attempt;
-    if (this.#clientTimeoutMs < SHORT_TIMEOUT_MS && this.#underWay.size > 0) {
+    const { workspaces } = this.#pace;
+    const isPaced =
+      workspaces.size > 0 && isDecision(call) && workspaces.has(String(workspaceOf(call)));
+    if (this.#clientTimeoutMs < SHORT_TIMEOUT_MS && (isPaced || this.#underWay.size > 0)) {
       // An answer that comes too late is work lost, which would keep the next one late too.
-      const leftMs = attempt.deadline - performance.now();
-      const keptBackMs = Math.min(this.#roundTripMs * 1.25, leftMs * 0.75);
+      const mostMs = (attempt.deadline - performance.now()) * 0.75;
+      const keptBackMs = isPaced ? mostMs : Math.min(this.#roundTripMs * 1.25, mostMs);
       attempt.sendBy = Math.min(attempt.sendBy, attempt.deadline - keptBackMs);
     }
     this.#sweepAt = Math.min(this.#sweepAt, attempt.sendBy);
@@ -75,7 +85,8 @@ export class Batcher {
       } else if (joinKey !== undefined && !isFinishOnly(call)) {
         this.#joinable.set(joinKey, entry);
       }
-      const window = getsLonger(attempt.timeouts) ? this.#patient : this.#batched;
+      const usual = isPaced ? this.#paced : this.#batched;
+      const window = getsLonger(attempt.timeouts) ? this.#patient : usual;
       (isDecision(call) ? window : this.#single).add(entry);
     }
   };
@@ -97,7 +108,7 @@ export class Batcher {
   }
 
   get #unsent(): number {
-    return this.#batched.unsent + this.#patient.unsent + this.#single.unsent + this.#spare.unsent;
+    return this.#windows.reduce((sum, window) => sum + window.unsent, 0);
   }
 
   /** After the running code, so that calls made together leave together. */
@@ -122,6 +133,7 @@ export class Batcher {
     const needsSweep = this.#unsent > 0 || [...this.#underWay].some((batch) => batch.needsSweeps);
     const wakeAt = Math.min(
       this.#batched.dueAt,
+      this.#paced.dueAt,
       this.#patient.dueAt,
       this.#spare.dueAt,
       needsSweep ? Math.max(this.#sweepAt, this.#noSweepBefore) : Number.POSITIVE_INFINITY,
@@ -153,6 +165,7 @@ export class Batcher {
         this.#flushSoon();
       }
     });
+    batch.isPaced = window === this.#paced;
     this.#underWay.add(batch);
     const maxMs = this.#patience.msAfter(batch.mostTimeouts);
     this.#patience.learn(node, maxMs, await batch.send(this.#http, maxMs));
@@ -190,7 +203,12 @@ export class Batcher {
     if (batch.hasFailed) {
       this.#nodes.fellSilent(batch.node, batch.sentAt);
     } else {
-      this.#nodes.answered(batch.node, answer);
+      this.#nodes.answered(batch.node, answer, batch.callsInATurn > 0);
+    }
+    if (batch.callsInATurn > 0 && this.#clientTimeoutMs < SHORT_TIMEOUT_MS) {
+      this.#pace.heardFull(batch.callsInATurn, entry.workspace, answer);
+    } else if (batch.isPaced) {
+      this.#pace.end();
     }
     entry.end(answer, this.add);
   }

@@ -11,6 +11,14 @@ export class Queue<Item> {
     return this.#items[this.#head];
   }
 
+  get last(): Item | undefined {
+    return this.size > 0 ? this.#items.at(-1) : undefined;
+  }
+
+  removeLast(): void {
+    this.#items.pop();
+  }
+
   push(item: Item): void {
     this.#items.push(item);
   }

@@ -1,5 +1,6 @@
 import { settles } from "../request.js";
 import type { Entry } from "./entry.js";
+import type { Pace } from "./pace.js";
 import { Queue } from "./queue.js";
 
 const MAX_BATCHES = 32;
@@ -33,10 +34,14 @@ class Share {
   }
 }
 
-/** Decides when the next batch leaves and what is in it, and bounds what is unanswered. */
+/**
+ * Decides when the next batch leaves and what is in it, and bounds what is unanswered. With a pace,
+ * the newest calls go first. The oldest would all leave with no time to spare.
+ */
 export class Window {
   unsent = 0;
   readonly #batchSize: number;
+  readonly #pace: Pace | undefined;
   readonly #expired: (entry: Entry) => void;
   readonly #shares = new Map<string, Share>();
   /** The workspaces that may send, in the order of their turns, and their entries in all. */
@@ -47,8 +52,9 @@ export class Window {
   #latestAt = 0;
 
   /** @param expired hears of each entry that is removed because nobody waits for it */
-  constructor(batchSize: number, expired: (entry: Entry) => void) {
+  constructor(batchSize: number, expired: (entry: Entry) => void, pace?: Pace) {
     this.#batchSize = batchSize;
+    this.#pace = pace;
     this.#expired = expired;
   }
 
@@ -70,6 +76,9 @@ export class Window {
   get dueAt(): number {
     if (this.#readyEntries === 0 || this.#batches >= MAX_BATCHES) {
       return Number.POSITIVE_INFINITY;
+    }
+    if (this.#pace) {
+      return this.#pace.dueAt(this.#latest && this.#latestAt);
     }
     if (this.#latest === undefined || this.#readyEntries >= this.#batchSize) {
       return 0;
@@ -127,9 +136,13 @@ export class Window {
   }
 
   #fill(now: number): Entry[] {
+    const size = this.#pace?.batchSize ?? this.#batchSize;
+    const [next, remove] = this.#pace
+      ? (["last", "removeLast"] as const)
+      : (["first", "removeFirst"] as const);
     const shares: Share[] = [];
     for (const share of this.#ready) {
-      if (shares.push(share) === this.#batchSize) {
+      if (shares.push(share) === size) {
         break;
       }
     }
@@ -139,12 +152,12 @@ export class Window {
     for (const kind of ["settlements", "others"] as const) {
       for (const share of shares) {
         const queue = share[kind];
-        for (let entry = queue.first; entry; entry = queue.first) {
+        for (let entry = queue[next]; entry; entry = queue[next]) {
           const length = entry.first.content?.length ?? 0;
-          if (entries.length === this.#batchSize || (entries.length > 0 && length > room)) {
+          if (entries.length === size || (entries.length > 0 && length > room)) {
             break;
           }
-          queue.removeFirst();
+          queue[remove]();
           this.unsent--;
           this.#readyEntries--;
           entry.expire(now);

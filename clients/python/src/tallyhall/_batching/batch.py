@@ -1,6 +1,8 @@
 """One HTTP request, and the reading of its response. A lone call goes to its own endpoint."""
 
 import json
+import math
+import re
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -43,6 +45,8 @@ class Batch:
         self._nodes = nodes
         self.sent_at = now
         self.has_answer = False
+        # The most calls that a full node allows a batch. It is 0 while the node has room.
+        self.calls_in_a_turn = 0
         self.unanswered = dict(enumerate(entries))
         self.unanswered_by_workspace = Counter(entry.workspace for entry in entries)
         self.deadline = max(attempt.deadline for entry in entries for attempt in entry.attempts)
@@ -66,6 +70,10 @@ class Batch:
             self.headers, self.content = {"Accept": _NDJSON}, f'{{"requests":[{items}]}}'.encode()
         numbers = numbers_header([entry.call.number for entry in entries])
         self.headers = self.headers | numbers | nodes.headers_for(self.node)
+        if call.is_decision:
+            self.headers["Tallyhall-Timeout"] = str(math.ceil(min(client_timeout, 60) * 1000))
+        if window.pace:
+            self.headers["Tallyhall-Paced"] = "true"
         self._code = 0
         self.streams = False
         self.unread = bytearray()
@@ -82,6 +90,8 @@ class Batch:
         self._nodes.saw_epoch(headers.get("tallyhall-epoch", ""))
         if "tallyhall-elsewhere" in headers:
             self._nodes.asked_to_leave(self.node)
+        if re.fullmatch("[0-9]{1,9}", full := headers.get("tallyhall-full", "")):
+            self.calls_in_a_turn = int(full)
         self._code = code
         has_lines = headers.get("content-type", "").startswith(_NDJSON)
         self.streams = code == 200 and len(self.entries) > 1 and has_lines

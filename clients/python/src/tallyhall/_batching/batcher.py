@@ -6,7 +6,8 @@ from collections import deque
 
 from tallyhall._answers import Answer
 from tallyhall._batching.batch import SHORT_TIMEOUT, Batch, Probe, growth_after
-from tallyhall._batching.entry import Attempt, Entry
+from tallyhall._batching.entry import Attempt, Entry, workspace_of
+from tallyhall._batching.pace import Pace
 from tallyhall._batching.window import Window
 from tallyhall._nodes import Nodes
 from tallyhall._replies import NETWORK_ERRORS
@@ -30,7 +31,10 @@ class Batcher:
         self._patient = Window(MAX_BATCH_SIZE)
         # For copies, which must not wait behind the batches that a silent node has taken.
         self._spare = Window(MAX_BATCH_SIZE)
-        self._windows = (self._batched, self._patient, self._single, self._spare)
+        # For the workspaces that a full node has refused, so that no other is held back.
+        self._pace = Pace(client_timeout, MAX_BATCH_SIZE)
+        self._paced = Window(MAX_BATCH_SIZE, self._pace)
+        self._windows = (self._batched, self._paced, self._patient, self._single, self._spare)
         self._to_copy: deque[tuple[float, Attempt]] = deque()
         self._joinable: dict[object, Entry] = {}
         self._under_way: set[Batch] = set()
@@ -40,16 +44,16 @@ class Batcher:
 
     @property
     def unsent(self) -> int:
-        return (
-            self._batched.unsent + self._patient.unsent + self._single.unsent + self._spare.unsent
-        )
+        batched = self._batched.unsent + self._paced.unsent + self._patient.unsent
+        return batched + self._single.unsent + self._spare.unsent
 
     def add(self, attempt: Attempt) -> None:
         call = attempt.call
-        if self._client_timeout < SHORT_TIMEOUT and self._under_way:
+        is_paced = call.is_decision and workspace_of(call) in self._pace.workspaces
+        if self._client_timeout < SHORT_TIMEOUT and (is_paced or self._under_way):
             # An answer that comes too late is work lost, which would keep the next one late too.
             left = attempt.deadline - time.monotonic()
-            kept_back = min(self._round_trip * 5 / 4, left * 3 / 4)
+            kept_back = min(math.inf if is_paced else self._round_trip * 5 / 4, left * 3 / 4)
             attempt.send_by = min(attempt.send_by, attempt.deadline - kept_back)
         if attempt.send_by < self._sweep_at:
             self._sweep_at = attempt.send_by
@@ -74,8 +78,12 @@ class Batcher:
             twin.attempts = []
         elif join_key and not call.is_finish_only:
             self._joinable[join_key] = entry
-        window = self._patient if growth_after(attempt.timeouts) > 1 else self._batched
-        (window if call.is_decision else self._single).add(entry)
+        if not call.is_decision:
+            self._single.add(entry)
+        elif growth_after(attempt.timeouts) > 1:
+            self._patient.add(entry)
+        else:
+            (self._paced if is_paced else self._batched).add(entry)
 
     def wake_at(self) -> float:
         needs_sweep = self.unsent or any(batch.needs_sweeps() for batch in self._under_way)
@@ -104,7 +112,7 @@ class Batcher:
 
     def received(self, batch: Batch, data: bytes) -> None:
         for entry, answer in batch.read(data):
-            self._nodes.answered(batch.node, answer.status)
+            self._heard(batch, entry, answer)
             self._answer(batch, entry, answer)
 
     def ended(self, batch: Batch, error: Exception | None) -> None:
@@ -116,9 +124,10 @@ class Batcher:
         answers, is_invalid = batch.finish(error)
         for entry, answer in answers:
             if error is None:
-                self._nodes.answered(batch.node, "ok" if answer.ticket else answer.status)
+                self._heard(batch, entry, answer)
             elif isinstance(error, NETWORK_ERRORS):
                 self._nodes.fell_silent(batch.node, batch.sent_at)
+                self._pace.end()
             if error and not isinstance(error, NETWORK_ERRORS):
                 for attempt in entry.attempts:
                     if not attempt.waiter.done():
@@ -131,6 +140,15 @@ class Batcher:
                 self._sweep_at = 0
             else:
                 self._answer(batch, entry, answer)
+
+    def _heard(self, batch: Batch, entry: Entry, answer: Answer) -> None:
+        # A full node is deciding other calls, and asks to be left if another has more room.
+        is_working = answer.ticket or batch.calls_in_a_turn
+        self._nodes.answered(batch.node, "ok" if is_working else answer.status)
+        if batch.calls_in_a_turn and self._client_timeout < SHORT_TIMEOUT:
+            self._pace.heard_full(batch.calls_in_a_turn, entry.workspace, answer)
+        elif batch.window is self._paced:
+            self._pace.end()
 
     def _copy_overdue(self, now: float) -> None:
         while self._to_copy:

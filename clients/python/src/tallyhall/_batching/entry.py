@@ -70,6 +70,11 @@ def resolves_doubt(answer: Answer, call: Call) -> bool:
     return call.is_read or bool(answer) or answer.status in ("denied", "voided", "expired")
 
 
+def workspace_of(call: Call) -> str:
+    workspace = call.workspace
+    return workspace if isinstance(workspace, str) else ""
+
+
 class _OnlyIfDecided:
     """A copy that fails or is refused leaves the original to wait for its own answer."""
 
@@ -92,8 +97,7 @@ class Entry:
 
     def __init__(self, attempt: Attempt) -> None:
         self.call, self.content, self.headers = attempt.call, attempt.content, attempt.headers
-        workspace = self.call.workspace
-        self.workspace = workspace if isinstance(workspace, str) else ""
+        self.workspace = workspace_of(self.call)
         self.attempts = [attempt]
         self.in_doubt = attempt.in_doubt
         self.sent = False

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from itertools import islice
 
 from tallyhall._batching.entry import Entry
+from tallyhall._batching.pace import Pace
 
 MAX_BATCHES = 32
 # A stalled workspace can occupy only this many connections.
@@ -34,9 +35,11 @@ class _Share:
 
 
 class Window:
-    def __init__(self, batch_size: int) -> None:
+    """With a pace, the newest calls go first. The oldest would all leave with no time to spare."""
+
+    def __init__(self, batch_size: int, pace: Pace | None = None) -> None:
         self.unsent = 0
-        self._batch_size = batch_size
+        self._batch_size, self.pace = batch_size, pace
         self._shares: dict[str, _Share] = {}
         # The workspaces that may send, in the order of their turns, and their entries in all.
         self._ready: OrderedDict[str, _Share] = OrderedDict()
@@ -59,6 +62,8 @@ class Window:
         """When the next batch may leave, unless an answer or an entry comes first."""
         if not self._ready_entries or self._batches >= MAX_BATCHES:
             return math.inf
+        if self.pace:
+            return self.pace.due_at(None if self._latest is None else self._latest_at)
         if self._latest is None or self._ready_entries >= self._batch_size:
             return 0
         return self._latest_at + min(self._batches * _GAP_SECONDS, _MAX_GAP_SECONDS)
@@ -105,14 +110,15 @@ class Window:
             yield from share.others
 
     def _fill(self, now: float, expired: list[Entry]) -> list[Entry]:
-        shares = list(islice(self._ready.values(), self._batch_size))
+        size = self.pace.batch_size if self.pace else self._batch_size
+        shares = list(islice(self._ready.values(), size))
         entries: list[Entry] = []
         room = MAX_BATCH_BYTES
         for queue in [each.settlements for each in shares] + [each.others for each in shares]:
-            while queue and len(entries) < self._batch_size:
-                if entries and len(queue[0].content) > room:
+            while queue and len(entries) < size:
+                if entries and len(queue[-1 if self.pace else 0].content) > room:
                     break
-                entry = queue.popleft()
+                entry = queue.pop() if self.pace else queue.popleft()
                 self.unsent -= 1
                 self._ready_entries -= 1
                 if entry.expire(now):

@@ -44,6 +44,9 @@ final class Attempt {
 
   long beganNanos;
 
+  /** When its key was first tried, or 0. It decides only its place in a queue. */
+  long sinceMs;
+
   /** False if it is itself made for another caller, so that no attempt goes round in circles. */
   boolean mayBeRelayed;
 
@@ -80,10 +83,15 @@ final class Attempt {
     this.request = request;
     this.position = position;
     this.turn = request.turnAt(position);
-    this.keyHash = position.keyHigh() ^ position.keyLow();
+    this.keyHash = hashOf(position);
+    this.sinceMs = request instanceof Request.Decide call ? call.firstSentAtMs() : 0;
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
     this.direct = direct;
+  }
+
+  static long hashOf(Position key) {
+    return key.keyHigh() ^ key.keyLow();
   }
 
   /**

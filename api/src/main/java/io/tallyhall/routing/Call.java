@@ -32,6 +32,12 @@ final class Call {
   /** Its caller will send it again if it ends undecided. */
   boolean awaitsResend;
 
+  /** An attempt with no answer after this long is made again. */
+  long attemptMs = Resender.ATTEMPT_TIMEOUT_MS;
+
+  /** See {@link Router#attemptForCall}. */
+  long sinceMs;
+
   boolean hasReadTime;
   boolean resentInDoubt;
   int pauses;

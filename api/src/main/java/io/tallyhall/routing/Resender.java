@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Repeats a request, unchanged, until it is decided or its time is up. */
 public final class Resender {
   /** An attempt with no answer after this long is made again. */
-  private static final long ATTEMPT_TIMEOUT_MS = 2_000;
+  static final long ATTEMPT_TIMEOUT_MS = 2_000;
 
   /** Hears how a forwarded call ends. */
   public interface Listener {
@@ -38,6 +38,7 @@ public final class Resender {
   private final int maxCalls;
   private final Backoff backoff;
   private final Gates gates;
+  private final FirstTries firstTries;
   private final Call.Counts counts = new Call.Counts();
   private final RandomGenerator random;
 
@@ -52,6 +53,7 @@ public final class Resender {
     this.scheduler = scheduler;
     this.maxCalls = maxCalls;
     this.random = random;
+    this.firstTries = new FirstTries(maxCalls);
     this.backoff = new Backoff(random);
     this.gates = new Gates(router, scheduler, backoff, this::start);
   }
@@ -75,7 +77,28 @@ public final class Resender {
         request instanceof Request.Decide decide && decide.firstSentAtMs() == 0
             ? decide.firstSentAt(scheduler.wallMillis())
             : request;
-    forward(stamped, position, timeoutMs, (answer, resent) -> done.accept(answer));
+    long sinceMs = sinceMs(stamped, position);
+    Listener noting =
+        (answer, resent) -> {
+          if (sinceMs != 0 && answer instanceof Answer.Retry) {
+            firstTries.endedUndecided(position, sinceMs, scheduler.nanos());
+          }
+          done.accept(answer);
+        };
+    Call call = newCall(stamped, position, timeoutMs, noting);
+    if (call != null) {
+      call.sinceMs = sinceMs;
+      dispatch(call, timeoutMs);
+    }
+  }
+
+  private long sinceMs(Request request, Position position) {
+    if (!(request instanceof Request.Decide call)) {
+      return 0;
+    }
+    return firstTries.isEmpty()
+        ? call.firstSentAtMs()
+        : firstTries.sinceMs(position, call.firstSentAtMs(), scheduler.nanos());
   }
 
   /**
@@ -85,24 +108,55 @@ public final class Resender {
    */
   public void sendRepeatable(
       Request.Decide request, Position position, long timeoutMs, Consumer<Answer> done) {
-    begin(request, position, timeoutMs, (answer, resent) -> done.accept(answer), true);
+    begin(
+        request,
+        position,
+        timeoutMs,
+        (answer, resent) -> done.accept(answer),
+        true,
+        ATTEMPT_TIMEOUT_MS);
   }
 
   /** Someone else's request: this machine's clock has no say in its {@code first_sent_at}. */
   public void forward(Request request, Position position, long timeoutMs, Listener done) {
-    begin(request, position, timeoutMs, done, false);
+    begin(request, position, timeoutMs, done, false, ATTEMPT_TIMEOUT_MS);
+  }
+
+  /**
+   * The same for a caller that may hang up after {@code patienceMs} and resend, unless that is 0.
+   * Its attempts are those of {@link Router#attempt}, and are repeated while it {@link
+   * Listener#wantsResends}.
+   */
+  public void forward(
+      Request request, Position position, long timeoutMs, long patienceMs, Listener done) {
+    boolean repeats = patienceMs > 0 && Joins.mayJoin(request);
+    begin(request, position, timeoutMs, done, repeats, repeats ? patienceMs : ATTEMPT_TIMEOUT_MS);
   }
 
   private void begin(
-      Request request, Position position, long timeoutMs, Listener done, boolean awaitsResend) {
+      Request request,
+      Position position,
+      long timeoutMs,
+      Listener done,
+      boolean awaitsResend,
+      long attemptMs) {
+    Call call = newCall(request, position, timeoutMs, done);
+    if (call != null) {
+      call.awaitsResend = awaitsResend;
+      call.attemptMs = attemptMs;
+      dispatch(call, timeoutMs);
+    }
+  }
+
+  /** Null if there is no room for it, which its listener has then heard. */
+  private @Nullable Call newCall(
+      Request request, Position position, long timeoutMs, Listener done) {
     if (counts.underWay >= maxCalls) {
       done.ended(tooManyCalls(maxCalls), false);
-      return;
+      return null;
     }
     long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
-    Call call = new Call(numbered(request), position, deadline, done, counts);
-    call.awaitsResend = awaitsResend;
-    dispatch(call, timeoutMs);
+    return new Call(numbered(request), position, deadline, done, counts);
   }
 
   /** An extension needs no number, since all its attempts here count from one time. */
@@ -176,11 +230,11 @@ public final class Resender {
   }
 
   private void route(Request request, Call call, long remainingMs, AttemptListener listener) {
-    long timeoutMs = Math.min(remainingMs, ATTEMPT_TIMEOUT_MS);
+    long timeoutMs = Math.min(remainingMs, call.attemptMs);
     if (call.awaitsResend) {
       router.attempt(request, call.position, timeoutMs, listener);
     } else {
-      router.attemptForCall(request, call.position, timeoutMs, listener);
+      router.attemptForCall(request, call.position, timeoutMs, call.sinceMs, listener);
     }
   }
 

@@ -156,7 +156,7 @@ class RandomInterleavingsTest {
           };
       Position position = request.position();
       switch (random.nextInt(6)) {
-        case 0 -> client.router.attemptForCall(request, position, timeoutMs, it -> end(one, it));
+        case 0 -> client.router.attemptForCall(request, position, timeoutMs, 0, it -> end(one, it));
         case 1 -> client.resender.send(request, position, timeoutMs, ended);
         case 2, 3 -> client.resender.sendRepeatable(request, position, timeoutMs, ended);
         default -> client.router.attempt(request, position, timeoutMs, it -> end(one, it));

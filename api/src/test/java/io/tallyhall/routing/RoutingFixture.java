@@ -79,7 +79,7 @@ final class RoutingFixture implements Transport, Scheduler {
 
   /** As a resender makes it. */
   void attempt(String key, long timeoutMs) {
-    router.attemptForCall(charge(key), charge(key).position(), timeoutMs, answers::add);
+    router.attemptForCall(charge(key), charge(key).position(), timeoutMs, 0, answers::add);
   }
 
   void call(String key, long timeoutMs) {

@@ -236,7 +236,7 @@ class SendWindowTest {
   }
 
   private void attempt(Request request, long timeoutMs) {
-    client.router.attemptForCall(request, request.position(), timeoutMs, client.answers::add);
+    client.router.attemptForCall(request, request.position(), timeoutMs, 0, client.answers::add);
   }
 
   private List<String> keysSent() {

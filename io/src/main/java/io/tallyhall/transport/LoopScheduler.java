@@ -5,7 +5,7 @@ import io.tallyhall.routing.Scheduler;
 import java.util.concurrent.TimeUnit;
 
 /** The system's clocks and an event loop's timers. */
-record LoopScheduler(EventLoop loop) implements Scheduler {
+public record LoopScheduler(EventLoop loop) implements Scheduler {
   /** An event loop runs its timers at most twice between two looks at its sockets. */
   private static final int TIMERS_PER_READ = 3;
 

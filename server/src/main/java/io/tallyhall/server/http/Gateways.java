@@ -225,6 +225,7 @@ public final class Gateways {
       forwarder.send(
           request,
           0,
+          0,
           new Resender.Listener() {
             @Override
             public void ended(Answer answer, boolean resent) {

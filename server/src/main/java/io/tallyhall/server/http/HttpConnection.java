@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.api.Status;
+import io.tallyhall.server.net.AcceptQueue;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.IoThread;
 import io.tallyhall.server.net.Sockets;
@@ -135,6 +136,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   /** A caller that has closed its sending side still gets the answers to what it sent. */
   private void inputEnded() {
+    if (!unanswered.isEmpty() && forwarder.intake().isFullOfUnnamed()) {
+      AcceptQueue.lost(channel);
+    }
     if ((unanswered.isEmpty() && !hasAnswered) || ((DuplexChannel) channel).isOutputShutdown()) {
       channel.close();
     } else {

@@ -109,6 +109,7 @@ public final class Sockets {
       throw cannotListen(address, bound.cause());
     }
     listeners.add(bound.channel());
+    AcceptQueue.watch(bound.channel());
   }
 
   public static IOException cannotListen(InetSocketAddress address, Throwable cause) {
@@ -210,6 +211,13 @@ public final class Sockets {
     socket.config().setTcpQuickAck(true);
     EpollTcpInfo link = socket.tcpInfo();
     return Math.min(Math.ceilDiv(link.rtt() + link.rttvar(), 1_000), LONGEST_ROUND_TRIP_MS);
+  }
+
+  /** How long ago the kernel got the socket's last data, to a few ms. It is 0 without epoll. */
+  public static long sinceLastDataNanos(Channel channel) {
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv())
+        : 0;
   }
 
   /** Closes without TLS's close_notify, which would wait behind the unsent data. Any thread may. */

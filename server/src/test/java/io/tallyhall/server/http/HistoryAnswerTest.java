@@ -18,9 +18,11 @@ import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.node.admission.Admission;
+import io.tallyhall.node.admission.HttpIntake;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.security.Access;
+import io.tallyhall.transport.LoopScheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +117,8 @@ class HistoryAnswerTest {
     private final List<HistoryPage> pages;
     private final int answers;
     private final Admission admission = new Admission(0, 1_000, () -> 0);
+    private final HttpIntake intake =
+        new HttpIntake(admission, new LoopScheduler(thread), () -> false);
 
     Reader(String workspace, HistoryPage page, boolean reads) {
       this(workspace, List.of(page), reads, Integer.MAX_VALUE);
@@ -127,13 +131,7 @@ class HistoryAnswerTest {
       CallerMemory.Share memory = new CallerMemory(1_000, () -> 0).open(new EmbeddedChannel());
       calls =
           new ForwardedCalls(
-              this,
-              memory,
-              (_, _) -> {},
-              () -> 0,
-              whole::completeExceptionally,
-              () -> true,
-              () -> 0);
+              this, memory, (_, _) -> {}, whole::completeExceptionally, () -> true, () -> 0);
       var call =
           new HttpCall(
               EmptyHttpHeaders.INSTANCE,
@@ -193,12 +191,17 @@ class HistoryAnswerTest {
     }
 
     @Override
+    public HttpIntake intake() {
+      return intake;
+    }
+
+    @Override
     public Admission admission() {
       return admission;
     }
 
     @Override
-    public void send(Request request, long waitedMs, Resender.Listener listener) {
+    public void send(Request request, long waitedMs, int patienceMs, Resender.Listener listener) {
       int range = asked++ % pages.size();
       Position last = ((ReadHistory) request).position().lastOfWorkspace();
       var page =

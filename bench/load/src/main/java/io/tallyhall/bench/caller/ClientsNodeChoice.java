@@ -61,10 +61,10 @@ public final class ClientsNodeChoice implements NodeChoice {
   }
 
   @Override
-  public void answered(String node, Answer answer) {
+  public void answered(String node, Answer answer, boolean isFull) {
     long now = System.nanoTime();
     silentAt.remove(node);
-    if (!(answer instanceof Answer.Retry)) {
+    if (isFull || !(answer instanceof Answer.Retry)) {
       decidedAt.put(node, now);
       addCredit(node, 1);
     } else if (age(decidedAt, node, now) > WORKING_NANOS) {

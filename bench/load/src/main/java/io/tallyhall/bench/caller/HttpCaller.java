@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls one node at a time over HTTP/1.1. A connection carries one call at a time. What finds no
- * free connection waits here, until its timeout has passed.
+ * free connection waits here, until its timeout has passed. Behind a standing queue the newest goes
+ * first, or every call would leave with no time left, however quick the node.
  */
 public final class HttpCaller implements Caller {
   private static final int MAX_CONNECTIONS = 256;
@@ -38,9 +39,15 @@ public final class HttpCaller implements Caller {
   /** A node answers within 2 s, so one that takes longer than this is frozen or cut off. */
   static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  record Attempt(Request request, long timeoutAt, AttemptListener listener) {
+  record Attempt(
+      Request request, long beganAt, long timeoutAt, boolean isPaced, AttemptListener listener) {
     static Attempt of(Request request, long timeoutMs, AttemptListener listener) {
-      return new Attempt(request, System.nanoTime() + timeoutMs * 1_000_000, listener);
+      long now = System.nanoTime();
+      return new Attempt(request, now, now + timeoutMs * 1_000_000, false, listener);
+    }
+
+    boolean isShortOfTime(long now) {
+      return now - beganAt > (timeoutAt - beganAt) / 4;
     }
 
     boolean isOverdue(long now) {
@@ -63,6 +70,9 @@ public final class HttpCaller implements Caller {
   private boolean dispatchScheduled;
   private boolean closed;
   private boolean usesGate;
+  private boolean hangsUp;
+  private long namedTimeoutMs;
+  private int callsInATurn;
 
   public HttpCaller(EventLoop loop, LinkSettings settings, NodeChoice nodes) {
     this.loop = loop;
@@ -75,6 +85,21 @@ public final class HttpCaller implements Caller {
   public HttpCaller asPatientAsTheClients() {
     silenceNanos = TimeUnit.MILLISECONDS.toNanos(2_250);
     return this;
+  }
+
+  /** From now on it closes the connection of a call that times out, as most HTTP libraries do. */
+  public HttpCaller hangingUp() {
+    hangsUp = true;
+    return this;
+  }
+
+  void nameTimeout(long timeoutMs) {
+    namedTimeoutMs = timeoutMs;
+  }
+
+  /** What a full node allows a batch, or 0, by the response whose answer is being told. */
+  int callsInATurn() {
+    return callsInATurn;
   }
 
   /** From now on it charges as nginx does. */
@@ -129,7 +154,8 @@ public final class HttpCaller implements Caller {
     while (!waiting.isEmpty() && !idle.isEmpty()) {
       Connection next = idle.getLast();
       if (next.address.equals(nodes.current())) {
-        idle.removeLast().send(waiting.removeFirst());
+        boolean isBehind = waiting.getFirst().getLast().isShortOfTime(now);
+        idle.removeLast().send(isBehind ? waiting.removeLast() : waiting.removeFirst());
       } else {
         next.end();
       }
@@ -153,6 +179,7 @@ public final class HttpCaller implements Caller {
     private boolean opened;
     private boolean streamed;
     private boolean keepAlive;
+    private int allowedCalls;
 
     Connection(String address) {
       this.address = address;
@@ -169,9 +196,17 @@ public final class HttpCaller implements Caller {
       if (!settings.token().isEmpty()) {
         request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + settings.token());
       }
+      if (namedTimeoutMs > 0) {
+        request.headers().set("tallyhall-timeout", namedTimeoutMs);
+      }
+      if (call.getFirst().isPaced()) {
+        request.headers().set("tallyhall-paced", true);
+      }
+      allowedCalls = 0;
       askedNanos = System.nanoTime();
       lastToTimeOut = call.getLast();
-      silence = loop.schedule(this::end, silenceNanos, TimeUnit.NANOSECONDS);
+      long waitNanos = hangsUp ? lastToTimeOut.timeoutAt() - askedNanos : silenceNanos;
+      silence = loop.schedule(this::end, waitNanos, TimeUnit.NANOSECONDS);
       write(request);
     }
 
@@ -204,6 +239,7 @@ public final class HttpCaller implements Caller {
       if (message instanceof HttpResponse head) {
         keepAlive = HttpUtil.isKeepAlive(head);
         streamed = head.headers().containsValue(HttpHeaderNames.CONTENT_TYPE, HttpJson.LINES, true);
+        allowedCalls = head.headers().getInt("tallyhall-full", 0);
         if (head.headers().contains("tallyhall-elsewhere")) {
           nodes.askedToLeave(address);
         }
@@ -261,7 +297,7 @@ public final class HttpCaller implements Caller {
 
     private void answer(int index, Answer answer) {
       if (listeners[index] != null && !hasEnded()) {
-        nodes.answered(address, answer);
+        nodes.answered(address, answer, allowedCalls > 0);
       }
       tell(index, answer);
     }
@@ -269,6 +305,7 @@ public final class HttpCaller implements Caller {
     private void tell(int index, Answer answer) {
       AttemptListener listener = listeners[index];
       listeners[index] = null;
+      callsInATurn = allowedCalls;
       if (listener != null) {
         listener.answered(answer);
       }

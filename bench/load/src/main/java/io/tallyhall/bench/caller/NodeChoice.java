@@ -15,7 +15,7 @@ public interface NodeChoice {
     return false;
   }
 
-  default void answered(String node, Answer answer) {}
+  default void answered(String node, Answer answer, boolean isFull) {}
 
   default void askedToLeave(String node) {}
 

@@ -9,7 +9,6 @@ import io.tallyhall.node.admission.RetryingCallers.Way;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 200 callers and one node, in virtual time. Rates are in calls a millisecond. */
 class OverloadTest {
@@ -81,9 +80,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "unheard calls come back, and keep every trip longer than the timeout",
-      withExceptions = AssertionError.class)
   void andSoItDoesForImpatientCallersOverHttp() {
     recoversFromSlowCommits(Way.HTTP);
   }
@@ -148,17 +144,11 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each try is dated anew, so new calls overtake those that pause",
-      withExceptions = AssertionError.class)
   void andSoItDoesIfProgramsRepeatTheJavaClientsCharge() {
     meetsTheDeadlineAfterAnOutage(Way.JAVA_CHARGE);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node keeps no answer for a caller that has hung up",
-      withExceptions = AssertionError.class)
   void andSoItDoesIfProgramsHangUpOverHttp() {
     meetsTheDeadlineAfterAnOutage(Way.HTTP);
   }

@@ -31,7 +31,7 @@ final class RetryingCallers {
     SINGLE_ATTEMPT,
     /** The Java client's {@code send}, with the program's timeout and its {@code firstSentAt}. */
     JAVA_SEND,
-    /** A node forwards it for two seconds, however soon the program hangs up. */
+    /** A node takes it in and forwards it. The program names no timeout, and hangs up. */
     HTTP,
     /** The Java client's {@code charge} with the program's timeout, which dates each try anew. */
     JAVA_CHARGE,
@@ -56,6 +56,7 @@ final class RetryingCallers {
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Router> routers = new ArrayList<>();
   private final List<Resender> resenders = new ArrayList<>();
+  private final List<HttpIntake> intakes = new ArrayList<>();
   private final List<List<Integer>> waitsMsBySecond = new ArrayList<>();
   private int undecided;
   private int mostUndecided;
@@ -74,6 +75,15 @@ final class RetryingCallers {
       routers.add(router);
       resenders.add(new Resender(router, time, random, 1 << 20));
     }
+  }
+
+  /** Each caller has a node of its own, whose thread is never full. */
+  private HttpIntake intakeOf(int caller) {
+    while (intakes.size() <= caller) {
+      intakes.add(
+          new HttpIntake(new Admission(0, Admission.MOST_ROOM, () -> 0), time, () -> false));
+    }
+    return intakes.get(caller);
   }
 
   /** A quarter are commits, as when two calls in five reserve. */
@@ -132,9 +142,7 @@ final class RetryingCallers {
       switch (way) {
         case SINGLE_ATTEMPT -> routers.get(caller).attempt(request, position, timeoutMs, attempt);
         case JAVA_SEND -> resender.sendRepeatable(request, position, timeoutMs, attempt::answered);
-        case HTTP ->
-            resender.forward(
-                request, position, FORWARDED_MS, (answer, _) -> attempt.answered(answer));
+        case HTTP -> intakeOf(caller).offer(new Forwarded(attempt));
         case FORMER_JAVA_CHARGE ->
             sendAsFormerly(time.wallMillis(), time.nanos() + timeoutMs * MS, attempt);
         case JAVA_CHARGE ->
@@ -172,6 +180,43 @@ final class RetryingCallers {
       return retry == Retry.BACKOFF
           ? (long) (Math.max(hintMs, backoffMs) * MS)
           : BEAT_NANOS - time.nanos() % BEAT_NANOS;
+    }
+
+    private final class Forwarded extends HttpIntake.Call implements Resender.Listener {
+      private final Attempt attempt;
+      private boolean endsWithItsCaller;
+
+      Forwarded(Attempt attempt) {
+        super(RetryingCallers.Call.this.request, HttpIntake.Arrival.PLAIN);
+        this.attempt = attempt;
+      }
+
+      @Override
+      protected boolean isAwaited() {
+        return !attempt.over;
+      }
+
+      @Override
+      protected void start(long waitedMs, int patienceMs) {
+        endsWithItsCaller = patienceMs > 0;
+        resenders.get(caller).forward(request, position, FORWARDED_MS - waitedMs, patienceMs, this);
+      }
+
+      @Override
+      protected void refuse() {
+        attempt.fail(0);
+      }
+
+      @Override
+      public void ended(Answer answer, boolean resent) {
+        intakeOf(caller).ended(this, answer);
+        attempt.answered(answer);
+      }
+
+      @Override
+      public boolean wantsResends() {
+        return !endsWithItsCaller || isAwaited();
+      }
     }
 
     /** An answer that comes after the timeout is not heard. */

@@ -1,0 +1,86 @@
+// What an impatient client does when a node says that it is full.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Batcher } from "../dist/batching/batcher.js";
+import { Nodes } from "../dist/nodes.js";
+
+const BUSY = JSON.stringify({ status: "busy", message: "busy", retry_after_ms: 200 });
+
+/** A client whose first charge a full node has refused. */
+async function refusedOnce(t, timeoutMs = 100) {
+  let now = 100_000;
+  t.mock.method(performance, "now", () => now);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const [nodes, sent, heard] = [new Nodes(["http://a", "http://b"]), [], {}];
+  const exchange = (request, response) =>
+    new Promise((end) => {
+      const body = JSON.parse(request.body);
+      const keys = (body.requests ?? [body]).map(({ key }) => key);
+      const refuse = (full) => {
+        response.begin(503, (name) => (name === "tallyhall-full" ? full : ""));
+        response.read(BUSY);
+        end();
+        return new Promise(setImmediate);
+      };
+      sent.push({ ...request, keys, refuse });
+    });
+  const batcher = new Batcher(nodes, { exchange, headers: {}, logins: new Map() }, timeoutMs);
+  const charge = (workspace, ...keys) => {
+    for (const key of keys) {
+      const call = { op: "charge", method: "POST", body: { workspace, key } };
+      const times = { sendBy: now + timeoutMs - 10, deadline: now + timeoutMs, timeouts: 0 };
+      const end = ({ status }) => {
+        heard[key] = status;
+      };
+      batcher.add({ call, content: JSON.stringify(call.body), ...times, end });
+    }
+    return new Promise(setImmediate);
+  };
+  const pass = (ms) => {
+    now += ms;
+    t.mock.timers.tick(ms);
+  };
+  await charge("hot", "first");
+  await sent.pop().refuse("2");
+  assert.equal(heard.first, "busy");
+  return { nodes, sent, heard, charge, pass };
+}
+
+test("a refused workspace pauses, and then sends its newest calls one batch at a time", async (t) => {
+  const { nodes, sent, heard, charge, pass } = await refusedOnce(t);
+  await charge("hot", "paused");
+  assert.equal(sent.length, 0);
+
+  pass(210);
+  await charge("hot", "a", "b", "c");
+  pass(20);
+  const [{ keys, headers, url }, ...later] = sent;
+  assert.deepEqual([heard.paused, keys, later], ["busy", ["c", "b"], []]);
+  assert.deepEqual([headers["tallyhall-timeout"], headers["tallyhall-paced"]], ["100", "true"]);
+  assert.ok(url.startsWith(nodes.own));
+});
+
+test("another workspace does not pause", async (t) => {
+  const { sent, charge } = await refusedOnce(t);
+  await charge("hot", "paused");
+  await charge("quiet", "a", "b", "c");
+  assert.deepEqual(
+    [sent[0].keys, sent[0].headers["tallyhall-paced"]],
+    [["a", "b", "c"], undefined],
+  );
+});
+
+test("the pace ends once a node does not say so", async (t) => {
+  const { sent, charge, pass } = await refusedOnce(t);
+  pass(210);
+  await charge("hot", "a");
+  await sent.pop().refuse("");
+  await charge("hot", "b", "c", "d");
+  assert.deepEqual(sent[0].keys, ["b", "c", "d"]);
+});
+
+test("a patient client keeps no pace", async (t) => {
+  const { sent, charge } = await refusedOnce(t, 10_000);
+  await charge("hot", "a", "b", "c");
+  assert.deepEqual([sent[0].keys.length, sent[0].headers["tallyhall-timeout"]], [3, "10000"]);
+});
