@@ -10,6 +10,7 @@ from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
 from tallyhall._nodes import Nodes
+from tallyhall._resending import Resender
 
 FULL = {"tallyhall-full": "2"}
 
@@ -93,3 +94,14 @@ def test_a_patient_client_keeps_no_pace(monkeypatch: pytest.MonkeyPatch) -> None
     rig.charge("hot", "a", "b", "c")
     batch = rig.sent()
     assert (len(batch.entries), batch.headers["Tallyhall-Timeout"]) == (3, "10000")
+
+
+def test_a_refusal_does_not_speak_for_a_copy_that_another_node_has() -> None:
+    call = Call("report", "POST", (), {"workspace": "w", "key": "k"})
+    steps = Resender(0.1).steps(call, is_wanted=lambda: True)
+    attempt = next(steps)
+    assert isinstance(attempt, Attempt)
+    attempt.copy()
+    with pytest.raises(StopIteration) as ended:
+        steps.send(Answer("busy", "k", "busy", retry_after_ms=200))
+    assert ended.value.value.status == "unknown"

@@ -1,8 +1,11 @@
 // What an impatient client does when a node says that it is full.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { test } from "node:test";
 import { Batcher } from "../dist/batching/batcher.js";
 import { Nodes } from "../dist/nodes.js";
+import { Resender } from "../dist/resender.js";
 
 const BUSY = JSON.stringify({ status: "busy", message: "busy", retry_after_ms: 200 });
 
@@ -83,4 +86,18 @@ test("a patient client keeps no pace", async (t) => {
   const { sent, charge } = await refusedOnce(t, 10_000);
   await charge("hot", "a", "b", "c");
   assert.deepEqual([sent[0].keys.length, sent[0].headers["tallyhall-timeout"]], [3, "10000"]);
+});
+
+test("a refusal does not speak for a copy that another node has", async (t) => {
+  const responses = [];
+  const node = createServer((_, response) => {
+    if (responses.push(response) === 2) {
+      responses[0].writeHead(503).end(BUSY.replace("200", "60000"));
+    }
+  });
+  t.after(() => node.close().closeAllConnections());
+  await once(node.listen(0, "127.0.0.1"), "listening");
+  const resender = new Resender(`http://127.0.0.1:${node.address().port}`, {});
+  const call = { op: "report", method: "POST", body: { workspace: "w", key: "k" } };
+  assert.equal((await resender.send(call, 10_000, () => true)).status, "unknown");
 });

@@ -91,6 +91,8 @@ def _resend(
         answer: Answer = yield attempt
         timeouts = attempt.timeouts
         in_doubt = attempt.in_doubt or answer.status == "unknown"
+        # A node may turn an attempt away while another takes its copy.
+        in_doubt |= attempt.was_copied and answer.status in UNDECIDED
         if answer.status not in UNDECIDED:
             if not in_doubt or resolves_doubt(answer, call):
                 return answer

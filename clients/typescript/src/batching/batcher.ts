@@ -101,6 +101,7 @@ export class Batcher {
       }
     };
     if (this.#unsent < MAX_UNSENT) {
+      original.wasCopied = true;
       this.#spare.add(new Entry({ ...original, end }));
       this.#sweepAt = Math.min(this.#sweepAt, original.sendBy);
       this.#flushSoon();

@@ -15,6 +15,7 @@ export interface Attempt {
   /** The tries of its call that were not answered in time. */
   timeouts: number;
   dropped: boolean;
+  wasCopied?: boolean;
   joinedAfterSend: boolean;
   readonly end: (answer: AnyAnswer) => void;
 }

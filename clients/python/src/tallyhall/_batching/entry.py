@@ -39,6 +39,7 @@ class Attempt:
     timeouts: int = 0
     copy_at: float | None = None
     dropped: bool = False
+    was_copied: bool = False
     joined_after_send: bool = False
     waiter: Waiter = field(init=False)
 
@@ -59,7 +60,7 @@ class Attempt:
 
     def copy(self) -> "Attempt":
         copy = Attempt(self.call, self.content, self.headers, self.send_by, self.deadline, False)
-        copy.waiter = _OnlyIfDecided(self)
+        copy.waiter, self.was_copied = _OnlyIfDecided(self), True
         return copy
 
 

@@ -28,6 +28,11 @@ public final class FairShares {
     return total < room || (admitsAny(room) && counters[index(workspace)] < room / workspaces);
   }
 
+  /** Whether it has at most half of an equal share of what is under way. */
+  public boolean hasLittle(long workspace) {
+    return 2L * counters[index(workspace)] * workspaces <= total;
+  }
+
   /** Whether a workspace with nothing under way could enter. */
   public boolean admitsAny(int room) {
     return total < room || (total / MOST_ROOMS < room && workspaces <= room);

@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
+import io.tallyhall.node.admission.HttpIntake;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.gateway.Backlog;
 import io.tallyhall.server.gateway.ClusterLink;
@@ -208,6 +209,53 @@ public final class Gateways {
     return null;
   }
 
+  private static final class Forwarded extends HttpIntake.Call implements Resender.Listener {
+    private final Forwarder forwarder;
+    private final BooleanSupplier wanted;
+    private final BiConsumer<Answer, Boolean> answered;
+
+    Forwarded(
+        Request request,
+        Forwarder forwarder,
+        BooleanSupplier wanted,
+        BiConsumer<Answer, Boolean> answered) {
+      super(request, HttpIntake.Arrival.PATIENT);
+      this.forwarder = forwarder;
+      this.wanted = wanted;
+      this.answered = answered;
+    }
+
+    @Override
+    protected boolean isAwaited() {
+      return wanted.getAsBoolean();
+    }
+
+    @Override
+    protected void start(long waitedMs, int patienceMs) {
+      if (waitedMs > 0 && !isAwaited()) {
+        ended(Forwarder.FULL, false);
+      } else {
+        forwarder.send(request, waitedMs, patienceMs, this);
+      }
+    }
+
+    @Override
+    protected void refuse() {
+      answered.accept(Forwarder.FULL, false);
+    }
+
+    @Override
+    public void ended(Answer answer, boolean resent) {
+      forwarder.intake().ended(this, answer);
+      answered.accept(answer, resent);
+    }
+
+    @Override
+    public boolean wantsResends() {
+      return isAwaited();
+    }
+  }
+
   private record Link(EventLoop thread, Forwarder forwarder) implements ClusterLink {
     @Override
     public void send(Request request, BooleanSupplier wanted, Consumer<Answer> answered) {
@@ -217,27 +265,7 @@ public final class Gateways {
     @Override
     public void sendNotingDoubt(
         Request request, BooleanSupplier wanted, BiConsumer<Answer, Boolean> answered) {
-      if (!forwarder.admission().mayForward(request)) {
-        answered.accept(Forwarder.FULL, false);
-        return;
-      }
-      var place = forwarder.admission().forward(request);
-      forwarder.send(
-          request,
-          0,
-          0,
-          new Resender.Listener() {
-            @Override
-            public void ended(Answer answer, boolean resent) {
-              place.leave();
-              answered.accept(answer, resent);
-            }
-
-            @Override
-            public boolean wantsResends() {
-              return wanted.getAsBoolean();
-            }
-          });
+      forwarder.intake().offer(new Forwarded(request, forwarder, wanted, answered));
     }
 
     @Override

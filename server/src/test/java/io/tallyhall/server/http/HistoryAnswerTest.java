@@ -196,11 +196,6 @@ class HistoryAnswerTest {
     }
 
     @Override
-    public Admission admission() {
-      return admission;
-    }
-
-    @Override
     public void send(Request request, long waitedMs, int patienceMs, Resender.Listener listener) {
       int range = asked++ % pages.size();
       Position last = ((ReadHistory) request).position().lastOfWorkspace();

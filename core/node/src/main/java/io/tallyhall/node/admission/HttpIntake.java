@@ -63,6 +63,7 @@ public final class HttpIntake {
    */
   public record Arrival(int timeoutMs, long unreadNanos, boolean hasTurn) {
     public static final Arrival PLAIN = new Arrival(UNNAMED, 0, false);
+    public static final Arrival PATIENT = new Arrival(PATIENT_MS, 0, false);
 
     /** Whether it has lain unread for so long that even its resend has timed out. */
     public boolean isStale() {
@@ -203,7 +204,10 @@ public final class HttpIntake {
     long mayWaitNanos = (long) (WAITING_SHARE * timeoutNanos(arrival.timeoutMs));
     // A full thread's queue is in its sockets, and only fewer connections shorten it.
     boolean isOneTooMany =
-        wasFull && call.namesNoTimeout() && arrival.unreadNanos > timeoutNanos(UNNAMED) / 2;
+        wasFull
+            && call.namesNoTimeout()
+            && arrival.unreadNanos > timeoutNanos(UNNAMED) / 2
+            && !underWay.hasLittle(call.turn);
     FairQueue<Call> queue = call.isImpatient ? impatient : patient;
     if ((arrival.hasTurn || !queue.holds(call.turn)) && !isOneTooMany && mayStart(call)) {
       start(call, now);

@@ -74,6 +74,21 @@ class HttpIntakeTest {
   }
 
   @Test
+  void onAFullThreadOnlyTheFloodIsHeldForItsWaitInTheSockets() {
+    coresAreShort = true;
+    Callers flood = new Callers("hot", HttpIntake.UNNAMED, 3 * CAPACITY);
+    flood.hangsUp = true;
+    run(3_000);
+    Callers quiet = new Callers("quiet", HttpIntake.UNNAMED, 0);
+    quiet.arrival = new HttpIntake.Arrival(HttpIntake.UNNAMED, 60 * MS, false);
+    for (int i = 0; i < 10; i++) {
+      intake.offer(new Call(quiet));
+      run(TIMEOUT_MS);
+    }
+    assertThat(quiet.heard).isEqualTo(10);
+  }
+
+  @Test
   void patientCallersAloneAreNeverHeldBack() {
     Callers patient = new Callers("hot", HttpIntake.UNNAMED, CAPACITY + 1);
     settleAndRun();
@@ -138,7 +153,7 @@ class HttpIntakeTest {
 
   private final class Callers {
     final Request request;
-    final HttpIntake.Arrival arrival;
+    HttpIntake.Arrival arrival;
     int perMs;
     boolean hangsUp;
     int decided;
