@@ -184,7 +184,7 @@ One failed call made a copy seem lost, a worse replica was chosen, or a holder's
 
 No one rule prevents this, and each case has its test. A salvage says where each range's data came from, and the simulation backs up and restores in half of its seeds.
 
-- Guarded by: `SalvageSourcesTest`, `BackupCompletenessTest`, `LostHomeTest`
+- Guarded by: `SalvageSourcesTest`, `BackupCompletenessTest`, `SalvagedCustomersTest`
 - [A failed `stat` made `backup` delete sound backups](bugs/failed-stat-destroys-backups.md)
 - [One failed read sent a salvage to a replica with a shorter log](bugs/salvage-takes-worse-survivor.md)
 - [A salvage wrote off the ranges of a survivor that was restarting](bugs/salvage-hides-absent-survivor.md)

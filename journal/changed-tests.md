@@ -768,7 +768,7 @@ The release test's small runtime gained the module `jdk.net`, which the HTTP cli
 
 Only their authors have checked these.
 
-- **Restores.** `LostHomeTest`, `RestoreRacingChangesTest`, `RestoreDifferentialTest`, `RestoreRoughTimesTest`, `FormatsTest`, `ImageMergerTest`, `RestoreTargetTest`, `BackupCommandsTest`, the tests of credits, plans, grants, subjects, purges, losses and changes, and most of the scripts. Many now accept a named workspace, and some cases were deleted.
+- **Restores.** `SalvagedCustomersTest`, `RestoreRacingChangesTest`, `RestoreDifferentialTest`, `RestoreRoughTimesTest`, `FormatsTest`, `ImageMergerTest`, `RestoreTargetTest`, `BackupCommandsTest`, the tests of credits, plans, grants, subjects, purges, losses and changes, and most of the scripts. Many now accept a named workspace, and some cases were deleted.
 - **Clients and the console.** The tests of resumed holds and of abandoned work, Python's SIGTERM test, `support.test.js`, and the hellos of version 5.
 - **Gateways.** `GateTest`, `test_envoy.py`, the Traefik test that moved to `test_access_log.py`, and the scripts that replaced those on records after a `vouch` or beside a lost range.
 - **Deleted cases.** `largest-limit-gets-no-room-from-refund`, `new-leader-does-not-tell-of-overrun`, and two on the upgrade from 0.6.0: `old-python-client-cannot-turn-option-off` and `period-ended-on-old-release-rolls-no-more`.

@@ -1,6 +1,6 @@
 # A salvage lost or backdated the refunds that only a holder had
 
-**Found by** `LostHomeTest`, in seeds 23 and 46, while a model fixed [the lost home](salvage-without-home-drops-credit.md).
+**Found by** `SalvagedCustomersTest`, in seeds 23 and 46, while a model fixed [the lost home](salvage-without-home-drops-credit.md).
 
 **How it showed.** A refund from before a split was missing from its period, and nothing was named. One from after the split gave its room too early, which contradicted an earlier reading.
 

@@ -11,4 +11,4 @@ Random customers then showed more: rollover was lost, earlier periods got the la
 
 **Cost.** With logs that are not whole, the restore now names a period whose usage needs a grant or size that they lack.
 
-**Test.** `LostHomeTest`. Before the fix, only 9 of its first 60 customers were restored without a doubt or a refusal, and 4 of those were wrong.
+**Test.** `SalvagedCustomersTest`. Before the fix, only 9 of its first 60 customers were restored without a doubt or a refusal, and 4 of those were wrong.

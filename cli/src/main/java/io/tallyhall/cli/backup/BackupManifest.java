@@ -216,6 +216,17 @@ record BackupManifest(
       return false;
     }
 
+    /** Without the spans that lie within one of those. */
+    RecordsFile outside(List<Bounds> parts) {
+      return new RecordsFile(
+          file,
+          throughMs,
+          bytes,
+          spans.stream()
+              .filter(span -> parts.stream().noneMatch(it -> it.covers(span.records().bounds())))
+              .toList());
+    }
+
     /** All its spans lie within these. */
     Bounds bounds() {
       List<Bounds> all = spans.stream().map(span -> span.records().bounds()).toList();
@@ -279,6 +290,30 @@ record BackupManifest(
 
   /** With only the parts and files that those bounds need. */
   BackupManifest within(Bounds share) {
+    return with(
+        parts.stream()
+            .filter(part -> part.bounds().overlaps(share))
+            .map(part -> part.within(share))
+            .toList(),
+        records.stream().filter(file -> file.overlaps(share)).toList());
+  }
+
+  /**
+   * A salvage keeps the keys of a damaged image. But their usage went with it, and so did the names
+   * of the meters that their costs give by number.
+   */
+  BackupManifest withoutKeysOfLostParts() {
+    List<Bounds> lost =
+        parts.stream().filter(part -> part.source() == Source.LOST).map(Part::bounds).toList();
+    return with(
+        parts,
+        records.stream()
+            .map(file -> file.outside(lost))
+            .filter(file -> !file.spans().isEmpty())
+            .toList());
+  }
+
+  private BackupManifest with(List<Part> otherParts, List<RecordsFile> otherRecords) {
     return new BackupManifest(
         format,
         id,
@@ -286,11 +321,8 @@ record BackupManifest(
         beganAtMs,
         retentionMs,
         forgottenThroughMs,
-        parts.stream()
-            .filter(part -> part.bounds().overlaps(share))
-            .map(part -> part.within(share))
-            .toList(),
-        records.stream().filter(file -> file.overlaps(share)).toList(),
+        otherParts,
+        otherRecords,
         tokens,
         zoneRules,
         tokensAge,

@@ -76,7 +76,7 @@ final class BackupReader {
       manifests.getLast().files().forEach(file -> foldersByFile.put(file, folder));
     }
     generations = ofLast;
-    whole = BackupManifest.joined(manifests);
+    whole = BackupManifest.joined(manifests).withoutKeysOfLostParts();
     manifest = whole.within(share.bounds());
     check(cluster, options.skipDamagedKeys());
   }

@@ -435,7 +435,7 @@ final class StretchCopier {
     }
   }
 
-  /** Keeps all the keys that the folder had there, since no survivor is known to have them. */
+  /** Keeps the keys that the folder had there, since no survivor is known to have them. */
   private Part salvage(Position first) throws IOException {
     Optional<String> away = map.awayWith(first);
     if (away.isPresent()) {
@@ -449,7 +449,9 @@ final class StretchCopier {
     }
     Part part = bestLeftAt(first);
     passedOver.addAll(map.silentNodes());
-    RecordSpan all = new RecordSpan(part.bounds(), 0, Long.MAX_VALUE);
+    // Beside a damaged image, a survivor may be older than those keys, and so lack their usage.
+    boolean mayBeOlder = part.image() != null && earlier.partAt(first) == null;
+    RecordSpan all = new RecordSpan(part.bounds(), 0, mayBeOlder ? part.timeMs() : Long.MAX_VALUE);
     records.addAll(earlier.spare(all));
     if (part.source() == Source.EARLIER_BACKUP) {
       records.addAll(earlier.damaged(all));

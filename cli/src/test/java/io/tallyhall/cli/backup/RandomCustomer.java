@@ -25,7 +25,6 @@ import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.api.WorkspaceView;
-import io.tallyhall.cli.billing.LimitRow;
 import io.tallyhall.restore.ChangeLine;
 import io.tallyhall.restore.LoggedChange;
 import io.tallyhall.restore.TakeBackLine;
@@ -107,6 +106,8 @@ final class RandomCustomer extends RandomWorkspace {
   private final boolean isAwkward;
   private final List<String> hiddenHolds = new ArrayList<>();
   private boolean hidesHolds;
+  private boolean hasOnlyRows;
+  private boolean refundsOften;
   private boolean works = true;
   private boolean changesThings = true;
 
@@ -146,7 +147,22 @@ final class RandomCustomer extends RandomWorkspace {
       hideOrReleaseAHold();
     }
     act();
+    if (refundsOften) {
+      spend();
+      refund();
+    }
     noteBoundaries();
+  }
+
+  void refundOften() {
+    refundsOften = true;
+  }
+
+  /** It never gets the default plan, and its one change is logged only as a row. */
+  void beginWithItsOwnLimit() {
+    putLimit(pick(NAMES), pick(MINUTELY, LimitSpec.of(METER, PeriodKind.YEAR)), 50_000);
+    hasOnlyRows = true;
+    spend();
   }
 
   /** From now on it has large holds that are in no log. Some customers then do little else. */
@@ -351,15 +367,7 @@ final class RandomCustomer extends RandomWorkspace {
 
   /** Whether its changes since the backup can be given as its limits in the end. */
   boolean onlyAddsLimits() {
-    return habits.equals(List.of(Habit.NEW_LIMITS));
-  }
-
-  List<LimitRow> limitRows() {
-    return cluster.ask(new Request.ListLimits(workspace)) instanceof Answer.Limits all
-        ? all.limits().stream()
-            .map(it -> new LimitRow("a row", workspace, it.name(), it.size(), it.spec(), false))
-            .toList()
-        : List.of();
+    return hasOnlyRows || habits.equals(List.of(Habit.NEW_LIMITS));
   }
 
   private void settle(Held hold) {

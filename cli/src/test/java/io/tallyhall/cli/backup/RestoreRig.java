@@ -1,15 +1,18 @@
 package io.tallyhall.cli.backup;
 
 import static io.tallyhall.cli.backup.CheckedLoad.tokens;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.cli.billing.LimitRow;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.platform.Zones;
@@ -68,6 +71,15 @@ final class RestoreRig {
         .orElseThrow();
   }
 
+  /** As an export would give them. */
+  static List<LimitRow> limitRows(MemoryAccess cluster, String workspace) {
+    return cluster.ask(new Request.ListLimits(workspace)) instanceof Answer.Limits all
+        ? all.limits().stream()
+            .map(it -> new LimitRow("a row", workspace, it.name(), it.size(), it.spec(), false))
+            .toList()
+        : List.of();
+  }
+
   long nowMs() {
     return source.cluster.clock().wallMillis();
   }
@@ -77,6 +89,29 @@ final class RestoreRig {
     source.await(
         "the placement",
         () -> source.stepTowards(workspace, 0, lower) && source.stepTowards(workspace, 1, upper));
+  }
+
+  /** Splits a workspace's two ranges in eight. The second goes to {@code away}, and no other. */
+  void splitSecondRangeAway(String workspace, List<String> others, List<String> away) {
+    source.admin(new AdminRequest.Split(workspace, 8, true, 0));
+    source.await("the split", () -> source.ranges(workspace).size() == 8);
+    source.await(
+        "the placement",
+        () ->
+            IntStream.range(0, 8)
+                .allMatch(i -> source.stepTowards(workspace, i, i == 4 ? away : others)));
+  }
+
+  /** In the backup, of the workspace's range with that index. */
+  void damageImageOf(String workspace, int index) throws IOException {
+    Bounds whole = Bounds.ofWorkspace(Position.home(workspace));
+    BackupManifest.Part part =
+        new BackupFolder(folder)
+            .manifest().orElseThrow().parts().stream()
+                .filter(it -> it.bounds().overlaps(whole))
+                .toList()
+                .get(index);
+    folder.rot(requireNonNull(part.image()).file());
   }
 
   Backup.Result backUp(boolean salvage) throws IOException {

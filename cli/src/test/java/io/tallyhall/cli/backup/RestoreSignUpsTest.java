@@ -17,6 +17,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.api.WorkspaceView;
+import io.tallyhall.platform.Zones;
 import io.tallyhall.restore.ChangeLine;
 import io.tallyhall.restore.LoggedChange;
 import io.tallyhall.restore.PlanLine;
@@ -26,8 +27,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes that have no line of their own, and lines that must change nothing. */
@@ -130,6 +133,51 @@ class RestoreSignUpsTest extends LoggedCluster {
     change(put(PeriodKind.MINUTE, 5_000));
 
     assertUndetermined(logs(), "whether a call brought the default plan");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MINUTE", "YEAR"})
+  void aWorkspaceWhoseRowsAreNotThePlansGoesWithoutItAndIsNamed(PeriodKind period)
+      throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    source.ask(put(period, 5_000));
+    spend(Op.CHARGE, 1_000);
+
+    assertUndetermined(rows(), "whether a call brought the default plan");
+    MemoryAccess copy = restoreNamed(rows());
+    assertSameBills(copy, 1);
+    assertThat(planIn(copy)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWhoseRowsAreThePlansGotIt(boolean wasAppliedSince) throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    spend(Op.CHARGE, 10);
+    source.pause(1_500);
+    if (wasAppliedSince) {
+      putPlan("free", 200, true);
+      var apply = new PlanChange("free", PlanChange.Verb.APPLY, ChangeTerms.of(0));
+      long sentAtMs = rig.nowMs();
+      long version = ((PlanView) source.ask(apply)).plan().version();
+      source.await("the apply", () -> bills(source, rig.nowMs()).getFirst().getFirst() == 200);
+      log.add(new PlanLine("the apply", apply, sentAtMs, rig.nowMs(), version));
+    }
+
+    MemoryAccess copy = restore(rows());
+    assertSameBills(copy, 1);
+    assertThat(planIn(copy)).isEqualTo("free");
+  }
+
+  private static @Nullable String planIn(MemoryAccess cluster) {
+    return ((WorkspaceView) cluster.ask(new ReadWorkspace("acme", false))).plan();
+  }
+
+  private Restore.Options rows() {
+    return new Restore.Options(work, RestoreRig.limitRows(source, "acme"), false, Zones.UTC_ONLY)
+        .withChanges(log);
   }
 
   @Test

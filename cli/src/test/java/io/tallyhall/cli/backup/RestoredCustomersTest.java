@@ -132,6 +132,10 @@ class RestoredCustomersTest {
     run(old, random, hidesHolds ? rounds / 2 : rounds, customers);
     customers.forEach(RandomCustomer::finish);
     customers.addAll(full);
+    if (isAwkward) {
+      customers.add(new RandomCustomer("late", old, new SplittableRandom(seed), false, false));
+      customers.getLast().beginWithItsOwnLimit();
+    }
     if (hidesHolds) {
       pass(random.nextLong(MINUTE_MS), old);
       customers.forEach(RandomCustomer::releaseHiddenHolds);
@@ -237,7 +241,9 @@ class RestoredCustomersTest {
         customers.stream().filter(RandomCustomer::onlyAddsLimits).toList();
     return new Restore.Options(
             customers.stream().flatMap(this::workOf).toList(),
-            undated.stream().flatMap(it -> it.limitRows().stream()).toList(),
+            undated.stream()
+                .flatMap(it -> RestoreRig.limitRows(it.cluster, it.workspace).stream())
+                .toList(),
             false,
             Zones.UTC_ONLY)
         .withChanges(

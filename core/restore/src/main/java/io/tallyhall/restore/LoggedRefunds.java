@@ -34,7 +34,17 @@ final class LoggedRefunds {
 
   private record Made(WorkLine line, Cost cost, boolean whole) {}
 
+  /** Which images may count a refund. A split moves its key and leaves its count. */
+  private enum Counter {
+    NONE,
+
+    /** One that is later than home's, which so lacks what it gave back. */
+    LATER_HOLDER,
+    ANY
+  }
+
   private final WorkBiller biller;
+  private final boolean unsure;
   private final MergedBudgets budgets;
   private final WorkLog work;
   private final Collection<WorkLine> lines;
@@ -47,8 +57,10 @@ final class LoggedRefunds {
   private final Map<Position, Made> made = new TreeMap<>();
   private final Map<Position, ReturnedRoom> returned = new HashMap<>();
 
-  LoggedRefunds(String workspace, WorkBiller biller) {
+  /** {@code unsure} if the images' counts may lack what the backup's keys say. */
+  LoggedRefunds(String workspace, WorkBiller biller, boolean unsure) {
     this.biller = biller;
+    this.unsure = unsure;
     budgets = biller.budgets();
     work = biller.input().work();
     lines = work.refundsOf(workspace);
@@ -94,10 +106,7 @@ final class LoggedRefunds {
     WorkLine line = bill == null ? logged : logged.by(bill.party);
     Cost cost = budgets.limitSet().costOf(line.amounts().withoutZeros());
     if (work.hasRefund(logged)) {
-      // Its key is there, but home's image lacks what it gave back.
-      if (work.refundedAtMs(logged) > budgets.startMs() && bill != null && cost != null) {
-        countEachPart(line, bill, cost);
-      }
+      countAsOf(work.refundedAtMs(logged), line, bill, cost);
       return Fate.IN_BACKUP;
     }
     Fate fate =
@@ -119,7 +128,10 @@ final class LoggedRefunds {
         throw new InvalidRequestException(
             "the refund exceeds what its key has billed; add the line of that work");
       }
-      countEachPart(line, bill, cost);
+      countEachPart(line, bill, cost, Counter.NONE);
+    }
+    if (fate != Fate.BILLED && bill != null && line.amounts().beyond(bill.work).isZero()) {
+      countAsOf(line.timeMs(), line, bill, cost);
     }
     if (bill != null && cost != null && fate != Fate.OLDER_THAN_KEYS) {
       made.put(line.position(), new Made(line, cost, bill.work.beyond(line.amounts()).isZero()));
@@ -127,8 +139,16 @@ final class LoggedRefunds {
     return fate;
   }
 
+  /** For a refund of that time which the images may have. */
+  private void countAsOf(long timeMs, WorkLine line, @Nullable Bill bill, @Nullable Cost cost) {
+    boolean isLater = timeMs > budgets.startMs();
+    if (bill != null && cost != null && (isLater || unsure)) {
+      countEachPart(line, bill, cost, isLater ? Counter.LATER_HOLDER : Counter.ANY);
+    }
+  }
+
   /** From cluster format 7 it takes the key's late reports first, each as of its own time. */
-  private void countEachPart(WorkLine line, Bill bill, Cost cost) {
+  private void countEachPart(WorkLine line, Bill bill, Cost cost, Counter counter) {
     List<Bill> parts = new ArrayList<>(List.of(bill));
 
     work.additionsAt(line.position())
@@ -148,7 +168,7 @@ final class LoggedRefunds {
     for (Bill part : parts.reversed()) {
       Cost left = rest.beyond(requireNonNullElse(budgets.limitSet().costOf(part.work), cost));
       if (!left.equals(rest)) {
-        count(line, part, rest.beyond(left).withoutZeros());
+        count(line, part, rest.beyond(left).withoutZeros(), counter);
       }
       rest = left;
     }
@@ -169,7 +189,7 @@ final class LoggedRefunds {
         .refund(bill.party, periods.at(share.in().limit().id(), timeMs), timeMs, share.refunded());
   }
 
-  private void count(WorkLine line, Bill bill, Cost cost) {
+  private void count(WorkLine line, Bill bill, Cost cost, Counter counter) {
     Position key = line.decidedAt(line.position());
     returned.putIfAbsent(line.position(), ReturnedRoom.NONE);
     for (int id :
@@ -183,18 +203,27 @@ final class LoggedRefunds {
       Refunded refunded = new Claim.Refund(cost, bill.decidedAtMs).in(limit, budget.period);
       returned.computeIfPresent(
           line.position(), (_, room) -> room.plus(budgets.limitSet(), limit, refunded));
-      if (limit.spec().isPooled() && work.hasRefund(line)) {
-        budget.uncountFromLaterHolders(refunded, budgets.startMs());
-      }
-      if (limit.spec().isPooled() && line.timeMs() <= budgets.startMs()) {
-        budget.count(refunded);
-      } else if (limit.spec().isPooled()) {
-        budgets
-            .events()
-            .addRefund(line.place(), budget, refunded.amount(), bill.decidedAtMs, line.timeMs());
-      } else if (!work.hasRefund(line)) {
+      if (limit.spec().isPooled()) {
+        refundPool(line, bill, budget, refunded, counter);
+      } else if (counter == Counter.NONE
+          || (!work.hasRefund(line) && line.timeMs() > biller.gaps().imageTimeMsAt(key))) {
+        // A party's row moves with its keys.
         refundParty(bill, limit, refunded.amount(), line.timeMs());
       }
+    }
+  }
+
+  private void refundPool(
+      WorkLine line, Bill bill, MergedBudget budget, Refunded refunded, Counter counter) {
+    if (counter == Counter.LATER_HOLDER) {
+      budget.uncountFromLaterHolders(refunded, budgets.startMs());
+    }
+    if (counter == Counter.ANY || line.timeMs() <= budgets.startMs()) {
+      budget.noteLogged(refunded, counter != Counter.ANY);
+    } else {
+      budgets
+          .events()
+          .addRefund(line.place(), budget, refunded.amount(), bill.decidedAtMs, line.timeMs());
     }
   }
 

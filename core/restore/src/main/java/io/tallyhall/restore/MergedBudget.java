@@ -53,6 +53,9 @@ final class MergedBudget {
   /** Where keys were lost: the sum of all the lines, billed before or not. */
   private long logged;
 
+  /** Likewise, of the refunds until home's last image. */
+  private Refunded loggedRefunds = Refunded.NONE;
+
   /** What home has repaid of the overage of holders that are still to be added. */
   private long repaid;
 
@@ -77,8 +80,15 @@ final class MergedBudget {
     overage = unpaidSum(overage, shares.getLast().overage);
   }
 
-  /** For a refund whose room home's last image has. */
-  void count(Refunded refund) {
+  /** For a refund from before home's last image. {@code isMissing} if no holder's counts it. */
+  void noteLogged(Refunded refund, boolean isMissing) {
+    loggedRefunds = loggedRefunds.plus(refund);
+    if (isMissing) {
+      count(refund);
+    }
+  }
+
+  private void count(Refunded refund) {
     isImaged = true;
     refunded = refunded.plus(refund);
   }
@@ -158,11 +168,18 @@ final class MergedBudget {
   }
 
   /**
-   * Once every line is noted. The images and the log each count no work twice, so where keys were
-   * lost the greater of them stands. What holders used after home's image is made again as well,
-   * since home's events may lie before it. Both are taken to be the newest lines.
+   * Once every line is noted. The images and the log each count no work or refund twice, so where
+   * keys were lost the greater of them stands. What holders used after home's image is made again
+   * as well, since home's events may lie before it. Both are taken to be the newest lines.
    */
   void finish(long startMs) {
+    if (unsure && loggedRefunds.amount() > 0) {
+      isImaged = true;
+      refunded =
+          new Refunded(
+              Math.max(refunded.amount(), loggedRefunds.amount()),
+              Math.max(refunded.room(), loggedRefunds.room()));
+    }
     long known =
         works.stream()
             .filter(it -> it.kind() != Work.Kind.OPEN_HOLD)

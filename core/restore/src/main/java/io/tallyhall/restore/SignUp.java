@@ -9,6 +9,7 @@ import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What the logs say of the beginning of a workspace that had no limit in the backup. It got the
@@ -19,7 +20,10 @@ final class SignUp {
     GOT_THE_PLAN,
 
     WENT_WITHOUT,
-    UNKNOWN
+    UNKNOWN,
+
+    /** It ended with limits of its own, and nothing says since when it had them. */
+    UNDATED
   }
 
   /** Of the first logged work or release; {@link Answer#NEVER} if there is none. */
@@ -34,6 +38,10 @@ final class SignUp {
   /** Of single limits, since the backup, and in the order in which they were sent. */
   private final List<ChangeLine> changes;
 
+  /** The limits that it had in the end, if they were given without their times. */
+  private final List<ChangeLine> undated;
+
+  private final boolean hasAWorkspaceLine;
   private final long firstOverrideMs;
 
   SignUp(List<WorkLine> calls, List<LoggedChange> log, MissingChanges.Clocks clocks) {
@@ -46,6 +54,9 @@ final class SignUp {
             .filter(line -> line.isDated() && line.timeMs() >= sinceMs)
             .sorted(Comparator.comparingLong(ChangeLine::sentAtMs))
             .toList();
+    undated = LoggedChange.only(ChangeLine.class, log).filter(line -> !line.isDated()).toList();
+    hasAWorkspaceLine =
+        LoggedChange.only(WorkspaceLine.class, log).anyMatch(line -> line.timeMs() >= sinceMs);
     isShownByAVersion =
         LongStream.concat(
                 changes.stream().mapToLong(ChangeLine::version),
@@ -73,14 +84,18 @@ final class SignUp {
     return firstCallMs <= firstChangeMs();
   }
 
-  Verdict verdictOn(Plan plan, ChangeRule rule) {
-    if (changes.isEmpty()) {
-      return Verdict.GOT_THE_PLAN;
-    }
+  /** {@code editions} are the default plans that it can have got, and their later applies. */
+  Verdict verdictOn(Plan plan, List<Plan> editions, ChangeRule rule) {
     if (isShownByAVersion) {
       return Verdict.GOT_THE_PLAN;
     } else if (changes.stream().anyMatch(line -> rulesOut(plan, line, rule))) {
       return Verdict.WENT_WITHOUT;
+    } else if (mayHaveBegunUndated(plan) && editions.stream().noneMatch(this::endedWith)) {
+      return hasAWorkspaceLine && rule != ChangeRule.FORMAT_6
+          ? Verdict.WENT_WITHOUT
+          : Verdict.UNDATED;
+    } else if (changes.isEmpty()) {
+      return Verdict.GOT_THE_PLAN;
     }
     ChangeLine first = changes.getFirst();
     boolean metItsLimit =
@@ -96,6 +111,28 @@ final class SignUp {
     }
     // Before format 7 no answer shows the plan, and a denied call is in no log.
     return Verdict.UNKNOWN;
+  }
+
+  /** Whether a limit that no dated line has can have come first, and no call needed the plan. */
+  private boolean mayHaveBegunUndated(Plan plan) {
+    return undated.stream()
+            .anyMatch(row -> changes.stream().noneMatch(line -> line.name().equals(row.name())))
+        && plan.limits().stream()
+            .map(limit -> limit.spec().meter())
+            .filter(
+                meter ->
+                    Stream.concat(undated.stream(), changes.stream())
+                        .noneMatch(it -> caps(it, meter)))
+            .noneMatch(meter -> isUsedBefore(meter, Answer.NEVER));
+  }
+
+  private boolean endedWith(Plan plan) {
+    return undated.stream().filter(row -> changesNothingOf(plan, row)).count()
+        >= plan.limits().size();
+  }
+
+  private static boolean caps(ChangeLine line, String meter) {
+    return line.request() instanceof Request.PutLimit put && put.spec().meter().equals(meter);
   }
 
   private static boolean rulesOut(Plan plan, ChangeLine line, ChangeRule rule) {
@@ -118,15 +155,16 @@ final class SignUp {
   private boolean isNeeded(String meter) {
     long cappedMs =
         changes.stream()
-            .filter(
-                it ->
-                    it.request() instanceof Request.PutLimit put
-                        && put.spec().meter().equals(meter))
+            .filter(line -> caps(line, meter))
             .mapToLong(line -> line.sentAtMs() - clocks.errorMs())
             .findFirst()
             .orElse(changes.getFirst().timeMs() + clocks.errorMs());
+    return isUsedBefore(meter, cappedMs);
+  }
+
+  private boolean isUsedBefore(String meter, long timeMs) {
     return calls.stream()
-        .anyMatch(call -> call.timeMs() < cappedMs && call.amounts().toMap().containsKey(meter));
+        .anyMatch(call -> call.timeMs() < timeMs && call.amounts().toMap().containsKey(meter));
   }
 
   private long firstChangeMs() {

@@ -166,7 +166,7 @@ final class WorkspaceMerger {
               Optional.ofNullable(biller.release(line, released.get(line.position())))
                   .ifPresent(keyItems::add));
     }
-    LoggedRefunds refunds = new LoggedRefunds(name, biller);
+    LoggedRefunds refunds = new LoggedRefunds(name, biller, unsure);
     work.forEach(each -> refunds.noteBill(each.line, each.hold));
     refunds.count(report);
     if (unsure) {

@@ -271,10 +271,17 @@ final class WorkspaceReplay {
     if (defaults.isEmpty()) {
       return;
     }
+    Plan plan = defaults.getLast().plan();
+    List<Plan> editions =
+        Stream.concat(
+                defaults.stream(),
+                applies.stream().filter(it -> it.plan().name().equals(plan.name())))
+            .map(PlanHistory.Span::plan)
+            .toList();
     SignUp.Verdict verdict =
-        start.verdictOn(defaults.getLast().plan(), budgets.formats().ruleAt(start.atMs()));
+        start.verdictOn(plan, editions, budgets.formats().ruleAt(start.atMs()));
     boolean byALoggedCall = start.beganWithALoggedCall();
-    if (verdict == SignUp.Verdict.UNKNOWN) {
+    if (verdict == SignUp.Verdict.UNKNOWN || verdict == SignUp.Verdict.UNDATED) {
       lacking = "a version that tells whether a call brought the default plan before its first PUT";
     }
     if (verdict == SignUp.Verdict.GOT_THE_PLAN

@@ -13,14 +13,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Salvages a random customer whose home is lost and whose other range survives, with whole logs.
- */
-class LostHomeTest {
+/** Salvages a random customer who has lost one range and kept the others, with whole logs. */
+class SalvagedCustomersTest {
+  private enum Loss {
+    HOME,
+
+    /** Its children have some of the keys that it counted. */
+    SLICE_THAT_SPLIT,
+
+    /** The folder has its keys. */
+    SLICE_AND_ITS_IMAGE
+  }
+
   private static final long CLOCK_ERROR_MS = 50;
   private static final long SALVAGE_MS = 8_000;
   private static final RandomRestores COMPARED = new RandomRestores();
@@ -28,10 +38,15 @@ class LostHomeTest {
   private final RestoreRig rig = new RestoreRig(6);
   private final MemoryAccess old = rig.source;
 
-  LostHomeTest() throws IOException {}
+  SalvagedCustomersTest() throws IOException {}
 
-  static IntStream seeds() {
-    return RandomRestores.seeds(IntStream.of(22, 23, 46, 48, 59));
+  static Stream<Arguments> seeds() {
+    return Stream.of(Loss.values())
+        .flatMap(
+            loss ->
+                RandomRestores.seeds(
+                        loss == Loss.HOME ? IntStream.of(22, 23, 46, 48, 59) : IntStream.empty())
+                    .mapToObj(seed -> Arguments.of(loss, seed)));
   }
 
   @AfterAll
@@ -41,20 +56,29 @@ class LostHomeTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void eachBillAndBalanceIsAsItWasOrIsNamed(int seed) throws IOException {
+  void eachBillAndBalanceIsAsItWasOrIsNamed(Loss loss, int seed) throws IOException {
     var random = new SplittableRandom(seed);
     long startMs = rig.nowMs();
     List<LoggedChange> changes = putPlans();
     var customer = new RandomCustomer("w", old, random.split(), seed % 2 == 1, false);
+    if (loss != Loss.HOME) {
+      customer.refundOften();
+    }
     live(customer, random, 2 + random.nextInt(8));
     rig.splitOnto("w", old.names.subList(0, 3), old.names.subList(3, 6));
     customer.note("SPLIT");
     live(customer, random, 8);
+    if (loss == Loss.SLICE_THAT_SPLIT) {
+      rig.splitSecondRangeAway("w", old.names.subList(0, 3), old.names.subList(3, 6));
+    } else if (loss == Loss.SLICE_AND_ITS_IMAGE) {
+      rig.backUp(false);
+      rig.damageImageOf("w", 1);
+    }
     customer.finish();
     awaitACalmStretch(customer);
     long endMs = rig.nowMs();
     var was = new CustomerView(old).readBills(customer, startMs, endMs, List.of());
-    old.names.subList(0, 3).forEach(old::cutPower);
+    (loss == Loss.HOME ? old.names.subList(0, 3) : old.names.subList(3, 6)).forEach(old::cutPower);
     rig.backUp(true);
     changes.addAll(customer.changes);
     changes.add(new LoggedChange.OfFormat(8, 1));
