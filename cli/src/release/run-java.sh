@@ -2,6 +2,8 @@
 # Sourced by both launchers: the JVM's options, and how to start it with them.
 
 options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
+# The JVM would print its warnings on standard output, amid JSON and CSV.
+options+=(-Xlog:disable -Xlog:all=warning:stderr)
 
 # Replaces the options by those in a file.
 read_options() {
