@@ -65,7 +65,7 @@ The argument above holds here too, so they must leave the process at its very la
 
 | Runtime | That moment | So |
 |---|---|---|
-| Python | The exit hook, or `os._exit` or a signal to itself, which the client wraps | They are billed then. |
+| Python | [After the last exit hook](bugs/late-usage-leaves-a-billed-estimate.md), or `os._exit` or a signal to itself, which the client wraps | They are billed then. |
 | Node.js | `beforeExit`, or else `exit` or a signal to itself, after which no event loop runs | In `exit` a worker sends them while the main thread waits. Only logging them would have lost every open stream's prompt at each `await close(); process.exit()`. |
 | The JVM | None. Exit hooks run side by side, none can tell whether others still run, and the halt follows the last. | From the start of the exit they go on the open hold or into a folder, where a usage can replace them. |
 
@@ -82,7 +82,7 @@ The pledge has two more costs. It stands if the JVM halts after a lower usage bu
 | Record before the release | A halt in between bills twice. |
 | Take the pledge back at the usage, and not at the scope's end | An agent in a drain would lose its hold after one step, and its work would spread over random keys, which a restore from the application's own line bills twice. |
 
-A usage can also come after Python's exit hook, from a later hook or a daemon thread, or after 15 minutes of silence (`late-usage-leaves-a-billed-estimate`). Such a call looks like a hang-up until then, and a hang-up must be billed its estimate.
+A usage can also come to a daemon thread while Python sends its last bills, or after 15 minutes of silence (`abandoned-scope-keeps-its-estimate`). Such a call looks like a hang-up until then, and a hang-up must be billed its estimate.
 
 ## After a release
 

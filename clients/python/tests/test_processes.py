@@ -358,14 +358,36 @@ with client.stream_reservation("w", {ONE}) as hold:
     assert node.bills[-1] == {"tokens": 6}
 
 
-def test_a_usage_after_the_exit_hook_bills_no_token_twice(node: Node) -> None:
+@pytest.mark.parametrize(
+    ("hook", "bill"),
+    [
+        ("call.used(8, 6, 5)", [2, 6, 5]),
+        ("None", [10, 0, 0]),
+        ("os._exit(0)", [10, 0, 0]),
+        ("1 / 0", [10, 0, 0]),
+    ],
+)
+def test_estimates_wait_for_the_last_exit_hook(node: Node, hook: str, bill: list[int]) -> None:
     amounts = {"input_tokens": 10, "cached_tokens": 0, "output_tokens": 9}
     program = f"""
-import atexit
-atexit.register(lambda: call.used(12, 8, 5))
+import atexit, os
+atexit.register(lambda: {hook})
 {IMPORT}
 hold = (scope := tallyhall.Client({node.url!r}).stream_reservation("w", {amounts})).__enter__()
 call = tallyhall.ModelCall(hold, "word" * 10)
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
+    assert node.bills == [dict(zip(amounts, bill, strict=True))]
+
+
+def test_a_usage_after_a_workers_last_bills_bills_no_token_twice(node: Node) -> None:
+    amounts = {"input_tokens": 10, "cached_tokens": 0, "output_tokens": 9}
+    program = f"""
+{IMPORT}
+hold = (scope := tallyhall.Client({node.url!r}).stream_reservation("w", {amounts})).__enter__()
+call = tallyhall.ModelCall(hold, "word" * 10)
+tallyhall._exit._settle_at_exit()
+call.used(12, 8, 5)
 """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
     assert node.bills[-1] == {"input_tokens": 10, "cached_tokens": 2, "output_tokens": 5}

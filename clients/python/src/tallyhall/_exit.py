@@ -2,6 +2,7 @@
 
 import atexit
 import functools
+import logging
 import os
 import signal
 import sys
@@ -75,9 +76,13 @@ def hand_over(scope: Scope) -> None:
 
 def watch_estimates(scopes: list[Scope]) -> None:
     """After a close, which leaves them to the exit."""
-    if any(scope.tally.estimated() != scope.tally.totals for scope in scopes):
+    if _have_estimates(scopes):
         _watch_abrupt_exit()
         _watch_own_signals()
+
+
+def _have_estimates(scopes: list[Scope]) -> bool:
+    return any(scope.tally.estimated() != scope.tally.totals for scope in scopes)
 
 
 @functools.cache
@@ -131,14 +136,50 @@ def _watch_abrupt_exit() -> None:
     os._exit = settle_and_exit
 
 
-@atexit.register
+class _ExitHook:
+    """A later hook may yet bring a usage, so estimates wait until CPython drops all the hooks."""
+
+    def __init__(self) -> None:
+        self._waits_in: int | None = None
+
+    def __call__(self) -> None:
+        try:
+            _give_grace()
+        finally:
+            if sys.implementation.name == "cpython" and _have_estimates(scopes := own_scopes()):
+                self._waits_in = os.getpid()
+                for scope in scopes:
+                    scope.outlasts_client = True
+                watch_estimates(scopes)
+            else:
+                _seal()
+
+    def __del__(self) -> None:
+        if self._waits_in == os.getpid():
+            if LOG.hasHandlers():
+                # Their own exit hooks may have stopped them.
+                LOG.addHandler(logging.StreamHandler())
+            _seal()
+
+
+atexit.register(_ExitHook())
+
+
 def _settle_at_exit(**_: object) -> None:
     try:
-        for seconds in let_settle(own_scopes()):
-            time.sleep(seconds)  # type: ignore[arg-type]
+        _give_grace()
     finally:
-        _sealed.add(os.getpid())
-        _bill_for_good(own_scopes())
+        _seal()
+
+
+def _give_grace() -> None:
+    for seconds in let_settle(own_scopes()):
+        time.sleep(seconds)  # type: ignore[arg-type]
+
+
+def _seal() -> None:
+    _sealed.add(os.getpid())
+    _bill_for_good(own_scopes())
 
 
 def _bill_for_good(scopes: list[Scope]) -> None:
