@@ -10,7 +10,12 @@
 
 **Cost.** None in format 9. Until the last node is upgraded, that limit may lack the claim's work.
 
-**Left.** The second end may use up the place of another hold. If that one is decided at home, or lies in the open span, its end still throws. Of 2,000 random histories in format 8, 4 stopped so.
-Counting the call in the budget but not in the wallet was tried, and left the two at odds, so that later entries threw.
+**Two more ways.** The second end may use up the place of another hold. If that one is decided at home, or lies in the open span, its end still threw. Random histories that end most of their holds twice stopped so in 47 of 400 seeds.
+Counting the call in the budget but not in the wallet left the two at odds, so that later entries threw. So neither may change:
 
-**Test.** `RecountTest.soDoesOneWhoseHoldEndedTwiceInFormat8`, and `testing/fixed-faults/range-that-a-vouch-stopped-stays-stopped.py`.
+- Home counts the end of its own hold as another holder would count a granted claim: in its usage, which the recount needs, but not in the pool or in the wallet's tally.
+- If holders report more ends than the open span has holds, those holds stay held until the recount, and the pool gives up what their ends had freed. Their work counts.
+
+Both apply only where every earlier release threw. Of 6,000 such histories none stopped. In three, home's leader threw at a transfer total that had gone back, which only replaces it, and ends with the upgrade.
+
+**Tests.** `RecountTest.soDoesOneWhoseHoldEndedTwiceInFormat8` and `evenIfHomeHadAHoldInTheSameSpan`, `SurvivingKeysTest.oneThatWentBackInFormat8IsCountedAgainAfterTheUpgrade`, and `testing/fixed-faults/range-that-a-vouch-stopped-stays-stopped.py`.

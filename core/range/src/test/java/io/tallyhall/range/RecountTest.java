@@ -159,9 +159,6 @@ class RecountTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the second end has taken the place of home's own",
-      withExceptions = AssertionError.class)
   void evenIfHomeHadAHoldInTheSameSpan() {
     endAHoldTwiceInFormat8(1);
   }

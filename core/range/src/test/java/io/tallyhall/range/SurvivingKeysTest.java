@@ -21,6 +21,7 @@ import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.SubjectKey;
+import io.tallyhall.platform.Faults;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -52,12 +53,13 @@ class SurvivingKeysTest {
   private final List<String> holds = new ArrayList<>();
   private final List<Timed> changes = new ArrayList<>();
   private final List<Copy> copies = new ArrayList<>();
-  private final Rig rig = new Rig();
+  private Rig rig = new Rig();
   private Dice dice = new Dice(0);
   private boolean hasCredit;
   private boolean hasUsers;
   private boolean isSoft;
   private boolean hasPeriods;
+  private boolean mayStall;
   private long size = 1_000;
 
   static LongStream seeds() {
@@ -91,6 +93,49 @@ class SurvivingKeysTest {
     }
     act();
     compareWithAnUnsplitWorkspace();
+  }
+
+  /** Its calls may wait or be wrong until the upgrade, but no entry may stop its ranges. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void oneThatWentBackInFormat8IsCountedAgainAfterTheUpgrade(long seed) {
+    rig = new Rig(8);
+    dice = new Dice(seed);
+    hasCredit = true;
+    isSoft = dice.chance(25);
+    change(resize());
+    split();
+    raise();
+    for (int left = 2 + dice.below(6); left > 0; left--) {
+      holds.add(reserve());
+    }
+    act();
+    var disks = new OldDisks(rig);
+    dice.shuffle(holds);
+    holds.stream().limit(dice.below(6)).forEach(this::end);
+    disks.putBack(dice.pick(rig.ranges));
+    mayStall = true;
+    // Totals of transfers that have gone back can make a leader throw, which only replaces it.
+    rig.faults = (_, _) -> {};
+    dice.shuffle(holds);
+    holds.forEach(this::end);
+    raise();
+    holds.add(reserve());
+    decide(newKey(Decide::record));
+    refund();
+    endAHold();
+    mayStall = false;
+
+    rig.clusterFormat = 9;
+    rig.passWithoutRest(3_000);
+    rig.faults = Faults.FATAL;
+
+    Map<String, Answer> keys = lookUpAll();
+    LimitUsage row = rowOf(rig, new Request.ReadUsage(SHOP, null));
+    LimitUsage expected = rowOf(unsplitWith(keys), new Request.ReadUsage(SHOP, null));
+    assertThat(row.used() + row.overage()).isEqualTo(expected.used() + expected.overage());
+    assertThat(row.held()).isEqualTo(heldIn(keys, hour()));
+    rig.assertSound();
   }
 
   private void act() {
@@ -128,7 +173,10 @@ class SurvivingKeysTest {
   }
 
   private void endAHold() {
-    String key = holds.isEmpty() ? reserve() : dice.recent(holds);
+    end(holds.isEmpty() ? reserve() : dice.recent(holds));
+  }
+
+  private void end(String key) {
     if (lookUp(key) instanceof Answer.Found found) {
       long work = dice.upTo(found.amounts().get("tokens") + 20);
       decide(dice.chance(40) ? Decide.release(SHOP, key) : Decide.commit(SHOP, key, tokens(work)));
@@ -367,7 +415,14 @@ class SurvivingKeysTest {
   }
 
   private Answer decide(Request request) {
-    return decide(rig, request);
+    if (!mayStall) {
+      return decide(rig, request);
+    }
+    List<Answer> answers = rig.send(request);
+    for (int ms = 0; answers.isEmpty() && ms < 30_000; ms++) {
+      rig.passWithoutRest(1);
+    }
+    return answers.getFirst();
   }
 
   private static Answer decide(Rig rig, Request request) {

@@ -69,8 +69,25 @@ public final class WalletKeeper {
       // A plain charge leaves no time behind. It can be as late as this entry.
       schedule.noteKeyAt(Math.min(entryMs, wallet.dueAtMs() - 1));
     }
+    if (!wallet.usesFormat9()) {
+      setAsideEndsOfNoHold(current, pool);
+    }
     countChange(current, Long.MAX_VALUE, Wallet.NO_HOLD);
     return true;
+  }
+
+  /**
+   * Before format 9, an old disk could bring back holds whose ends home has been told of. More ends
+   * than holds threw, which stopped the range. So they stay held until the recount.
+   */
+  private void setAsideEndsOfNoHold(CounterKey period, Allotment pool) {
+    Usage change = pool.talliedUsage().minus(pool.tally().counted);
+    if (change.holds() < 0 && !wallet.takes(period, Long.MAX_VALUE, change.holds())) {
+      pool.noteTold(new Usage(0, -change.held(), -change.holds()));
+      if (!home.kind(period.limit()).isSoft()) {
+        pool.payClaim(Math.clamp(-uncountedWork(period), 0, pool.free()));
+      }
+    }
   }
 
   boolean knowsOrAsks(Allotment pool) {

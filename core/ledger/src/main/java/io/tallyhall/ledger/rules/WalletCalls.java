@@ -78,6 +78,9 @@ record WalletCalls(LedgerState ledger, Account account) {
         new PastLooks(ledger).at(account, limit, Math.min(call.endsByMs() - 1, ledger.timeMs()));
       }
       if (isOfAnEndedHold(call, line, keeper)) {
+        if (!(call instanceof Claim)) {
+          countAsAnotherHolderWould(call, line, overage);
+        }
         return false;
       }
       long hold = ledger.usesFormat9() ? call.hold() : Wallet.NO_HOLD;
@@ -99,10 +102,18 @@ record WalletCalls(LedgerState ledger, Account account) {
   private boolean isOfAnEndedHold(Needs call, int line, WalletKeeper keeper) {
     boolean ends = call.use() == Use.END_HOLD;
     return !ledger.usesFormat9()
-        && call instanceof Claim claim
-        && claim.talliesOn(account, call.limit(line))
+        && (!(call instanceof Claim claim) || claim.talliesOn(account, call.limit(line)))
         && (ends || (call.use() == Use.GROW && call.need(account, line) > 0))
         && !keeper.takes(call.limit(line), call.timeMs(), ends ? -1 : 0);
+  }
+
+  /** The second end of another hold has taken this one's place. The recount needs its work. */
+  private void countAsAnotherHolderWould(Needs call, int line, long overage) {
+    Allotment own = account.touch(call.limit(line), call.timeMs());
+    long held = call.held(account, line);
+    long asked = call.asked(account, line);
+    account.kind(call.limit(line)).countClaim(own, call.use(), held, asked, overage);
+    own.tallyClaim(call.use(), held, asked, -1);
   }
 
   /** Likewise before a refund gives room back in that period. */
