@@ -14,3 +14,18 @@ With eight ranges and a round trip of 3 s, a grant took 63 s with no holds, and 
 **Test.** `SlowExpiriesTest.inEightItTakesNoMore`, which is expected to fail.
 
 Seed 1799539269 of `80c6d829` is the same bug. Its reads waited for four minutes, since the simulation lets only one hold of a range expire at a time. With the usual 2,000 they still waited for over two, as the ends took about 20 s each.
+
+## Where the round trips go
+
+A model traced the test's grant, which takes 22 round trips against a goal of 13. A census takes three: the holder confirms its time, passes its log, and a far holder's answer travels.
+
+| Round trips | Step |
+|--:|---|
+| 3 | A census finds overdue holds. Their claims are put off, since the budget is not gathered |
+| 4 | A census gathers and counts, and home logs the count |
+| 3 | A census recalls the ends |
+| 3 | Home judges them in two runs, while a census still finds them overdue |
+| 3 | A census finds none |
+| 6 | Home logs the grant, each holder adopts it and passes its log again, and home logs that all have |
+
+The announcement and one clean census alone take nine. So 13 needs the ends to be judged and copied inside the first census, which is another protocol. Nothing smaller was built.

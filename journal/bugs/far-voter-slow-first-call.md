@@ -52,3 +52,5 @@ These are the seconds from the death to the first read, at a round trip of 3 s, 
 
 The first run is that of the test that is expected to fail, and would meet its 13 s. But the patch can keep a term only if the leader survives, and a split workspace has leaders on several nodes.
 It would also add a round trip to every call for as long as any node is far. That is a lasting cost for half a fix of a double fault, so we left it out.
+
+A leader now [succeeds itself](../late-quorums.md) instead, which needs neither.

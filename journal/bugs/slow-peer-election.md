@@ -23,7 +23,7 @@ So a failover is later only if every follower was cut off.
 And a split vote costs a second election: 6 of 300 seeds took 16 s in virtual time, when every answer missed the run that asked for it. Backing a candidate for longer [has failed before](../slow-peers.md).
 
 **Tests.** In `ElectionTest`: `besideAStarvedVoterTheFirstLeaderIsKept`, `aStarvedLeaderIsGivenUpOnOnlyOnce`, `theSuccessorOfAStarvedLeaderWaitsForItsAnswers` and `aLeaderForgetsHowLongItOnceWaitedAsAFollower`.
-The case `slow-peer-election` now begins with that row, and is expected to fail in some runs.
+The case `slow-peer-election` now begins with that row, which failed until the [starved node was given less to read](../late-quorums.md).
 
 ## The trace of a cold start
 

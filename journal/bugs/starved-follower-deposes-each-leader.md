@@ -28,6 +28,6 @@ On five real nodes of an overloaded machine it was not enough (one run each). Te
 
 Each pair ran side by side on four cores of a crowded machine. In the last two, the build with the fix had other later changes too. Five other runs without the fix took 12 to 57 s, and one with it took 53 s. So the noise is as large as the gain, and the fix does not end the bug.
 
-**What is left.** A starved node [does not finish a turn in every waking](slow-peer-election.md#the-trace-of-a-cold-start). Its answers are then over 3 s apart, so its leader also loses the agreed time now and then. The case stays among the known issues.
+**What is left.** A starved node [does not finish a turn in every waking](slow-peer-election.md#the-trace-of-a-cold-start). Its answers are then over 3 s apart, so its leader also loses the agreed time now and then. [Later changes](../late-quorums.md) ended that.
 
 **Test.** `ElectionTest.aFollowerDoesNotDefendItsLeaderAgainstThatLeadersOwnPreVote`.

@@ -12,8 +12,6 @@ from case_runner import CASES, ROOT, Run, names_in, run_all
 # These do not show in every run.
 RACES = {
     "graceful-jvm-exit-passes-a-hard-limit",
-    "slow-peer-election",
-    "starved-follower-stalls-range",
 }
 
 

@@ -44,6 +44,23 @@ class AgreedTimeTest {
     assertTrueTimeFor(20_000);
   }
 
+  /** Quick answers in between keep the timeout of a heartbeat short. */
+  @Test
+  void theLateAnswersOfAStarvedPeerKeepTheTimeKnown() {
+    cluster.node("n3").kill();
+    TestNode free = cluster.node("n1");
+    TestNode starved = cluster.node("n2");
+    for (int waking = 0; waking < 20; waking++) {
+      starved.holdTurns();
+      for (int look = 0; look < 25; look++) {
+        cluster.run(100);
+        assertThat(free.agreedClock().isKnown()).isTrue();
+      }
+      starved.resumeTurns();
+      cluster.run(30);
+    }
+  }
+
   @Test
   void aNodeThatIsCutOffHasNoTimeUntilItHearsAPeer() {
     TestNode node = cluster.node("n1");

@@ -39,6 +39,11 @@ public interface Peers {
     return "node " + node;
   }
 
+  /** Since the last frame from that node; 0 for this one. */
+  default long silenceMillis(long node) {
+    return 0;
+  }
+
   /** Whether what release 0.6.0 added may be sent and stored. Once true, it stays so. */
   default boolean allReadFormat6() {
     return true;

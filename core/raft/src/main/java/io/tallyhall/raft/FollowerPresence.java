@@ -34,6 +34,10 @@ final class FollowerPresence {
     return reliesOnPulses() ? nodes.unansweredTicks(node) : ticksSinceAnswer;
   }
 
+  boolean isLost() {
+    return isLost;
+  }
+
   boolean reliesOnPulses() {
     return phase != Phase.AWAKE;
   }

@@ -55,6 +55,10 @@ final class Progress {
   private long owed;
 
   private long owedSinceTick;
+  private boolean isOwedNew;
+
+  /** How long it took over what it last owed. */
+  private long lagTicks;
 
   Progress(long node, long term, RaftLog log, RaftHost host, long assumedMatch, long firstRound) {
     this.node = node;
@@ -217,10 +221,20 @@ final class Progress {
         || (countedIndex() < owed && host.peerNodes().tick() - owedSinceTick >= Timeouts.BEHIND);
   }
 
+  /** Whether an offer would wait for it in vain, as far as its acknowledgements show. */
+  boolean isLate() {
+    return lagTicks >= Timeouts.WITNESS;
+  }
+
   void tick() {
-    if (countedIndex() >= owed) {
+    long tick = host.peerNodes().tick();
+    if (countedIndex() < owed) {
+      lagTicks = Math.max(lagTicks, tick - owedSinceTick);
+    } else {
+      lagTicks = isOwedNew ? tick - owedSinceTick : lagTicks;
+      isOwedNew = log.committed() > owed;
       owed = log.committed();
-      owedSinceTick = host.peerNodes().tick();
+      owedSinceTick = tick;
     }
     presence.tick();
     catchUpTicksLeft = Math.max(catchUpTicksLeft - 1, 0);

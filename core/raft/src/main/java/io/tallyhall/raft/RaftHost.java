@@ -16,6 +16,16 @@ public interface RaftHost {
 
   PeerNodes peerNodes();
 
+  /** Since anything came from that node. Unlike ticks, this goes on while this node is paused. */
+  default long silenceMillis(long node) {
+    return 0;
+  }
+
+  /** Whether this tick makes up for a missed one, and the next follows before any message. */
+  default boolean makesUpATick() {
+    return false;
+  }
+
   /** Whether every node reads and keeps a {@link History}. Once true, it stays so. */
   default boolean readSignatures() {
     return true;

@@ -27,6 +27,7 @@ final class Role {
   private final TimeWitnesses witnesses;
   private @Nullable LeaderState leadership;
   private @Nullable FollowerState following;
+  private @Nullable Lapse lapse;
 
   /** Entries of this term or later were made since this replica started. */
   private long firstTermLed = Long.MAX_VALUE;
@@ -55,8 +56,8 @@ final class Role {
 
   void begin(RaftStart start) {
     switch (start.mode()) {
-      case LEADING -> lead(null, false);
-      case LEADING_OVER_QUICK_LINKS -> lead(null, true);
+      case LEADING -> leadAsElected(false);
+      case LEADING_OVER_QUICK_LINKS -> leadAsElected(true);
       case FOLLOWING -> election.heardFrom(start.vote().votedFor());
       case RESUMED, RECOVERING, DAMAGED -> {}
     }
@@ -88,6 +89,9 @@ final class Role {
 
   /** A question or a bid for votes shows that its sender does not sleep. */
   void beforeMessage(long from, Message message) {
+    if (lapse != null) {
+      lapse.hear(from, message);
+    }
     LeaderPresence sleep = sleepAsFollower();
     if (sleep != null) {
       election.heardPulse(sleep.silentTicks());
@@ -139,7 +143,7 @@ final class Role {
     boolean heartbeat = number % Timeouts.HEARTBEAT == 0;
     if (leadership != null) {
       if (!leadership.tick(heartbeat) || !witnesses.tick(heartbeat)) {
-        stepDown();
+        beginLapse(leadership.lapse());
       } else if (leadership.isIdle()) {
         witnesses.whileIdle(leadership.hasQuickQuorum());
       }
@@ -161,6 +165,9 @@ final class Role {
       election.heardPulse(Math.max(sleep.silentTicks() - 1, 0));
       sleep.tick();
     }
+    if (lapse != null) {
+      lapse.tick(log.membership());
+    }
     election.tick();
     questionsDue |=
         heartbeat && (recovery.isAsking() || !catchUp.isOver() || election.leader() == NOBODY);
@@ -181,10 +188,18 @@ final class Role {
   }
 
   void peerLost(long node) {
-    if (leadership != null) {
-      leadership.withFollower(node, Progress::lost);
-    } else {
+    if (leadership == null) {
       election.peerLost(node);
+      return;
+    }
+    leadership.withFollower(node, Progress::lost);
+    if (witnesses.offers() && leadership.needsALateWitness()) {
+      witnesses.noteSlowness();
+      if (log.stored() == log.lastIndex()) {
+        witnesses.askFirstAgain();
+      } else {
+        beginLapse(leadership.lapse());
+      }
     }
   }
 
@@ -239,7 +254,9 @@ final class Role {
         || (log.isEmpty() && last.index() < log.settledMembership().since().index())) {
       return false;
     }
-    if (leadership != null || !log.contains(last, history.signerAt(last.index()))) {
+    if (leadership != null
+        || lapse != null
+        || !log.contains(last, history.signerAt(last.index()))) {
       // Leading or standing rests on the log that is being replaced.
       stepDown();
     }
@@ -314,7 +331,23 @@ final class Role {
       election.standIfAlone();
     }
     if (election.isWon()) {
-      lead(null, false);
+      leadAsElected(false);
+    } else {
+      endLapse();
+    }
+  }
+
+  private void beginLapse(Lapse begun) {
+    stepDown();
+    lapse = Terms.ownsNext(begun.term()) ? begun : null;
+  }
+
+  /** Leads again with no votes and no sync, if a quorum has answered since it stepped down. */
+  void endLapse() {
+    if (lapse != null && lapse.term() == durability.term() && lapse.isOver(log.membership())) {
+      durability.vote(lapse.term() + 1, self.node());
+      lead(lapse.roundTripTicks(log.membership()), log.committed() == log.lastIndex(), false);
+      requireNonNull(leadership).noteLateQuorum();
     }
   }
 
@@ -324,21 +357,23 @@ final class Role {
     if (election.isOpenTo(handover)) {
       durability.vote(handover.term(), self.node());
       durability.commit(handover.last().index());
-      lead(succession, succession.showsQuickLinks());
+      // A starved leader misses ticks, so its transfer seems quicker to it than it was.
+      int ticks = Math.max(succession.transferTicks(), election.raisedTimeoutTicks());
+      lead(ticks, true, succession.showsQuickLinks());
     }
   }
 
-  private void lead(@Nullable Succession succession, boolean quickLinks) {
-    // A starved leader misses ticks, so its transfer seems quicker to it than it was.
-    int electionTicks =
-        succession == null
-            ? election.leaderlessTicks()
-            : Math.max(succession.transferTicks(), election.raisedTimeoutTicks());
+  private void leadAsElected(boolean quickLinks) {
+    lead(election.leaderlessTicks(), false, quickLinks);
+  }
+
+  private void lead(int electionTicks, boolean inherited, boolean quickLinks) {
+    lapse = null;
     election.heardFrom(self.node());
     catchUp.end();
     firstTermLed = Math.min(firstTermLed, durability.term());
     witnesses.beginTerm(quickLinks);
-    leadership = new LeaderState(self, log, durability, host, electionTicks, succession != null);
+    leadership = new LeaderState(self, log, durability, host, electionTicks, inherited);
   }
 
   /** If the successor must stand, the vote is synced while the handover travels. */
@@ -378,6 +413,7 @@ final class Role {
       callMembers();
     }
     leadership = null;
+    lapse = null;
     durability.dropUnstored();
     election.reset();
   }

@@ -2,7 +2,8 @@ package io.tallyhall.raft;
 
 /**
  * Elections are held only for every 32nd term. The terms between belong to the last winner, which
- * passes them on one at a time with its whole log, so a successor needs no votes.
+ * passes them on one at a time with its whole log, so a successor needs no votes. After a {@link
+ * Lapse} it is its own successor.
  *
  * <p>A replica that goes on although commits may be lost moves to the next <b>era</b> of terms. Any
  * leader that it elects or acknowledges is then of that era, and finds its log ending in an earlier

@@ -96,17 +96,23 @@ final class TimeWitnesses {
     }
   }
 
+  void whileIdle(boolean quickQuorum) {
+    // Only once, since a question may find a link quick that pulses find slow.
+    if (wasQuickWhenIdle && !quickQuorum) {
+      askFirstAgain();
+    }
+    wasQuickWhenIdle = quickQuorum;
+  }
+
   /**
    * An offer over slow links would cost the term. So a leader whose quorum has turned slow asks
    * first again, which it may while no entry awaits a witness.
    */
-  void whileIdle(boolean quickQuorum) {
-    // Only once, since a question may find a link quick that pulses find slow.
-    if (offers() && wasQuickWhenIdle && !quickQuorum) {
+  void askFirstAgain() {
+    if (offers()) {
       askAnew();
       returningToAsk = true;
     }
-    wasQuickWhenIdle = quickQuorum;
   }
 
   private void askAnew() {
@@ -252,7 +258,7 @@ final class TimeWitnesses {
     return false;
   }
 
-  private void noteSlowness() {
+  void noteSlowness() {
     slowUntilTick = ticks() + Timeouts.PROMPT;
   }
 

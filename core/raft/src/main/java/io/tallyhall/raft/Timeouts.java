@@ -29,6 +29,9 @@ final class Timeouts {
   /** How long a replica backs one pre-candidate, and the longest gap between pre-vote rounds. */
   static final int PRE_VOTE = 2;
 
+  /** The gap between pre-vote rounds to a voter whose node is silent. */
+  static final int ASK_THE_SILENT = 20;
+
   /** The most that a timeout grows to beside slow peers. */
   static final int LONGEST = 160;
 

@@ -128,6 +128,48 @@ class ElectionTest {
     }
   }
 
+  @Test
+  void aStarvedVoterNeitherDefendsADeadLeaderNorSplitsTheVote() {
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      var group = new TestGroup(3, seed);
+      group.timesSilence = true;
+      group.run(100);
+      group.node(1).crash();
+      group.starved = 3;
+      group.delayMillis = 20;
+
+      int tookMillis = group.await(() -> group.raft(2).leader() > 1);
+
+      assertThat(tookMillis).isLessThan(6_100);
+      assertThat(group.raft(2).term()).isEqualTo(Terms.nextElection(1));
+    }
+  }
+
+  @Test
+  void twoVotersThatAreFarApartDoNotSplitTheVote() {
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      TestGroup group = withCrashedLeader(3, seed);
+      group.delayMillis = 1_500;
+
+      assertThat(group.awaitLeader().raft().term()).isEqualTo(Terms.nextElection(1));
+    }
+  }
+
+  @Test
+  void aSilentVoterIsAskedForItsPreVoteOnceASecond() {
+    var group = new TestGroup(3);
+    group.timesSilence = true;
+    group.isolate(2);
+    group.run(2_000);
+    List<Envelope> sent = group.record();
+
+    group.run(10_000);
+
+    assertThat(sent)
+        .filteredOn(it -> it.from() == 2 && it.to() == 3 && it.message() instanceof VoteRequest)
+        .hasSizeBetween(8, 10);
+  }
+
   /** A starved follower counts few ticks, so it would defend that leader for several turns. */
   @Test
   void aFollowerDoesNotDefendItsLeaderAgainstThatLeadersOwnPreVote() {

@@ -26,12 +26,21 @@ final class RandomGroupRun {
   private final boolean sparesPairs;
 
   private int proposals;
+  private boolean starves;
 
   RandomGroupRun(int voters, long seed) {
     this.voters = voters;
     group = new TestGroup(voters, seed);
     random = group.random;
     sparesPairs = voters > 3 || group.chance(75);
+  }
+
+  /** Offers go unwitnessed beside a starved node, so leaders drop them and succeed themselves. */
+  void runBesideAStarvedNode() {
+    group.witnessesTime = true;
+    group.timesSilence = true;
+    starves = true;
+    run(false);
   }
 
   /** During an upgrade, leaders begin to sign halfway. The first successor is then elected too. */
@@ -46,6 +55,9 @@ final class RandomGroupRun {
     for (int step = 0; step < STEPS; step++) {
       group.signs |= step == STEPS / 2;
       work();
+      if (starves && group.chance(5)) {
+        group.starved = anyNode().id;
+      }
       if (group.chance(30)) {
         fault(anyNode());
       }
@@ -139,6 +151,7 @@ final class RandomGroupRun {
 
   private void demandProgress() {
     group.heal();
+    group.starved = Raft.NOBODY;
     group.lossPercent = 0;
     group.jitterMillis = 0;
     group.nodes.forEach(node -> node.syncMillis = 1);

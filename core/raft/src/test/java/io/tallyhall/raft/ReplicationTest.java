@@ -122,8 +122,9 @@ class ReplicationTest {
 
     group.heal();
 
-    assertThat(group.awaitLeader().snapshotsShipped).isEqualTo(1);
-    assertThat(group.raft(1).term()).isEqualTo(Terms.nextElection(1));
+    group.commit(group.awaitLeader().id, "b");
+    assertThat(group.node(1).snapshotsShipped).isEqualTo(1);
+    assertThat(group.raft(1).term()).isEqualTo(2);
   }
 
   @Test

@@ -41,6 +41,11 @@ final class TestGroup {
   /** Whether followers check their leader's time. */
   boolean witnessesTime;
 
+  /**
+   * Whether a node knows since when another is silent. Real ones hear more than Raft's messages.
+   */
+  boolean timesSilence;
+
   /** If false, a request to sleep arrives as a plain heartbeat. */
   boolean sleeps = true;
 

@@ -6,7 +6,9 @@ import io.tallyhall.raft.TestDisk.Snapshot;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,8 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   private boolean syncing;
   private long leapsSeen;
   private long asleepAtIndex;
+  private boolean makesUpATick;
+  private final Map<Long, Long> heardMillis = new HashMap<>();
 
   /** The size of the disk when the replica was first seen to have recovered. */
   private int recoveredAt = Integer.MAX_VALUE;
@@ -146,6 +150,7 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   }
 
   void receive(long from, Message message) {
+    heardMillis.put(from, group.millis());
     if (up && raft == null) {
       if (message instanceof Message.Question question && !removedBy.equals(Membership.NONE)) {
         send(from, Message.Report.ofDropped(question, removedBy));
@@ -161,6 +166,7 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   }
 
   void receive(long from, Pulse pulse) {
+    heardMillis.put(from, group.millis());
     if (up) {
       pulses.hear(from, pulse);
     }
@@ -171,6 +177,7 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   }
 
   void tick(long number) {
+    makesUpATick = id == group.starved && number % Raft.MAX_TICKS_PER_TURN != 0;
     if (up) {
       pulses.tick(number);
     }
@@ -192,6 +199,18 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   @Override
   public PeerNodes peerNodes() {
     return pulses;
+  }
+
+  @Override
+  public long silenceMillis(long node) {
+    return node == id || !group.timesSilence
+        ? 0
+        : group.millis() - heardMillis.getOrDefault(node, 0L);
+  }
+
+  @Override
+  public boolean makesUpATick() {
+    return makesUpATick;
   }
 
   @Override

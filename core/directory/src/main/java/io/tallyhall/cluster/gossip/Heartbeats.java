@@ -19,12 +19,14 @@ import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.replication.local.NodeRoom;
 import io.tallyhall.replication.local.StateMemory;
 import io.tallyhall.storage.Shortage;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,7 @@ public final class Heartbeats {
   private final ClockWitnesses witnesses;
   private final DeadLinks deadLinks;
   private final ClosedPorts closedPorts;
+  private final Map<Long, Long> askedMillis = new HashMap<>();
   private @Nullable Shortage toldShortage;
 
   public Heartbeats(
@@ -122,6 +125,23 @@ public final class Heartbeats {
   }
 
   public void sendAll() {
+    send(_ -> true);
+  }
+
+  /**
+   * Between the regular rounds. It leaves out a peer that has been silent since it was last asked,
+   * since a starved one would have to read them all before it could answer.
+   */
+  public void askForTheTime() {
+    long now = clock.monotonicMillis();
+    send(
+        peer -> {
+          Long asked = askedMillis.get(peer);
+          return asked == null || book.silenceMillis(peer) <= now - asked;
+        });
+  }
+
+  private void send(LongPredicate isAsked) {
     meter.setPortClosed(closedPorts.isClosedHere());
     ClockWitnesses.Choice chosen = witnesses.choose();
     tally(chosen);
@@ -134,23 +154,25 @@ public final class Heartbeats {
     }
     deadLinks.asked(chosen.voters());
     long asked = clock.monotonicMillis();
-    for (long witness :
-        Stream.concat(chosen.voters().stream(), chosen.borrowed().stream()).toList()) {
-      rpc.call(
-          witness,
-          HEARTBEAT,
-          heartbeatFor(witness),
-          TIMEOUT_MILLIS,
-          heartbeat -> {
-            if (heartbeat != null) {
-              deadLinks.answered(witness);
-              hear(witness, heartbeat);
-              if (agreedClock.vote(book.nodeAddressOf(witness), heartbeat.clocks(), asked)) {
-                tally(witnesses.choose());
-              }
-            }
-          });
-    }
+    List<Long> all = Stream.concat(chosen.voters().stream(), chosen.borrowed().stream()).toList();
+    askedMillis.keySet().retainAll(Set.copyOf(all));
+    all.stream().filter(isAsked::test).forEach(witness -> ask(witness, asked));
+  }
+
+  private void ask(long witness, long asked) {
+    askedMillis.put(witness, asked);
+    rpc.poll(
+        witness,
+        HEARTBEAT,
+        heartbeatFor(witness),
+        TIMEOUT_MILLIS,
+        heartbeat -> {
+          deadLinks.answered(witness);
+          hear(witness, heartbeat);
+          if (agreedClock.vote(book.nodeAddressOf(witness), heartbeat.clocks(), asked)) {
+            tally(witnesses.choose());
+          }
+        });
   }
 
   private void tally(ClockWitnesses.Choice chosen) {

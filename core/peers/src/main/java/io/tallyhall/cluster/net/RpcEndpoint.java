@@ -144,7 +144,22 @@ public final class RpcEndpoint {
       Q question,
       long timeoutMillis,
       Consumer<@Nullable R> done) {
-    long id = await(node, method, timeoutMillis, done);
+    ask(node, await(node, method, timeoutMillis, done), hops, method, question);
+  }
+
+  /** As {@link #call}, but only a reply is passed on, and so is one that comes seconds late. */
+  public <Q, R> void poll(
+      long node, RpcMethod<Q, R> method, Q question, long timeoutMillis, Consumer<R> heard) {
+    Consumer<@Nullable R> done =
+        reply -> {
+          if (reply != null) {
+            heard.accept(reply);
+          }
+        };
+    ask(node, await(node, method, timeoutMillis, done, true), 0, method, question);
+  }
+
+  private <Q> void ask(long node, long id, int hops, RpcMethod<Q, ?> method, Q question) {
     transport.send(
         node,
         Peers.Topic.CLUSTER,
@@ -210,6 +225,15 @@ public final class RpcEndpoint {
 
   private <R> long await(
       long node, RpcMethod<?, R> method, long nearTimeoutMillis, Consumer<@Nullable R> done) {
+    return await(node, method, nearTimeoutMillis, done, false);
+  }
+
+  private <R> long await(
+      long node,
+      RpcMethod<?, R> method,
+      long nearTimeoutMillis,
+      Consumer<@Nullable R> done,
+      boolean hearsLate) {
     long id = nextId++;
     long sentMillis = timers.nowMillis();
     Runnable replied =
@@ -229,7 +253,8 @@ public final class RpcEndpoint {
         timeoutMillis,
         () -> {
           // A reply that comes too late still tells how long the next call should wait.
-          if (waiting.replace(id, _ -> replied.run()) != null) {
+          if (waiting.computeIfPresent(id, (_, hear) -> hearsLate ? hear : _ -> replied.run())
+              != null) {
             timers.after(RoundTrips.LONGEST_MILLIS, () -> waiting.remove(id));
             if (book.silenceMillis(node) >= timeoutMillis) {
               book.suspect(node);

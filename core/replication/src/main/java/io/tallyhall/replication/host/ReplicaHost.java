@@ -194,7 +194,7 @@ public final class ReplicaHost {
     // The timer skips what it has missed, which would stretch every timeout on a starved node.
     long now = Math.floorDiv(host.nanos(), TICK_NANOS);
     for (int due = Math.clamp(now - clockTicks, 1, Raft.MAX_TICKS_PER_TURN); due > 0; due--) {
-      replicas.tick();
+      replicas.tick(due > 1);
     }
     clockTicks = now;
     if (ticksToHearLeaders > 0 && !checkpointer.logHasGap()) {

@@ -29,11 +29,15 @@ public final class ReplicaMaintenance {
   /** A stale message can make an empty replica that no leader will ever fill. */
   private static final int STRAY_ROUNDS = 60;
 
+  /** It lacks the last seconds of the log, and a snapshot would take four more round trips. */
+  private static final int ROUNDS_BESIDE_A_FAR_VOTER = 24;
+
   /** Longer than an election. */
   private static final int LEADERLESS_ROUNDS = 6;
 
   private static final class Observations {
     long appliedLastRound;
+    int roundsUntrimmed;
     int leaderlessRounds;
     long roundsLedDamaged;
     boolean hasSettled;
@@ -134,7 +138,12 @@ public final class ReplicaMaintenance {
   private void trimLog(LocalReplica replica, long keepBytes) {
     Raft raft = replica.raft();
     Observations observed = observationsOf(replica);
-
+    if (raft.logBytes() <= keepBytes
+        && raft.membership().voters().stream().anyMatch(replica.peerNodes()::isSlow)
+        && ++observed.roundsUntrimmed < ROUNDS_BESIDE_A_FAR_VOTER) {
+      return;
+    }
+    observed.roundsUntrimmed = 0;
     raft.compact(observed.appliedLastRound, keepBytes);
     if (hasSettled(replica) || raft.logBytes() > keepBytes) {
       observed.appliedLastRound = raft.applied().index();

@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three nodes is dead and another far away. The caller is as patient as a forwarder. */
 class SlowLinksTest extends ShopOnThreeNodes {
@@ -79,22 +78,23 @@ class SlowLinksTest extends ShopOnThreeNodes {
   }
 
   @Test
-  @ExpectedToFail(value = "an election comes first", withExceptions = AssertionError.class)
   void aRangeThatIsBusyWhenItsNearVoterDiesLosesNoMoreTime() {
-    assertThat(firstAnswerAfterTheNearVoterDies()).isLessThanOrEqualTo(13 * SECOND);
+    assertThat(firstAnswerAfterADeath(1, 2)).isLessThanOrEqualTo(13 * SECOND);
   }
 
-  @Test
-  void itAnswersWithinEightySecondsAllTheSame() {
-    assertThat(firstAnswerAfterTheNearVoterDies()).isLessThan(80 * SECOND);
+  /** A pre-vote, a vote and a first commit. Each of a forwarder's two steps may be 2 s late. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0", "2, 1"})
+  void oneWhoseLeaderDiesLosesThreeRoundTripsMore(int far, int leader) {
+    assertThat(firstAnswerAfterADeath(far, leader)).isLessThanOrEqualTo((13 + 9 + 4) * SECOND);
   }
 
-  private long firstAnswerAfterTheNearVoterDies() {
+  private long firstAnswerAfterADeath(int far, int dead) {
     start(1);
     abandonHolds(0);
-    cluster.network().delay(cluster.machines().get(1), 0, 3 * SECOND);
+    cluster.network().delay(cluster.machines().get(far), 0, 3 * SECOND);
     world.runFor(20 * SECOND);
-    cluster.machines().get(2).kill();
+    cluster.machines().get(dead).kill();
     long diedAt = world.elapsed();
     patienceNanos = 120 * SECOND;
 

@@ -12,7 +12,7 @@ import time
 from harness import PORT, Nodes, at_once, charge, put, verdict
 
 # Seconds: the round trip between peers, and how often node2 gets 30 ms to run.
-# The first row meets nodes that have just started, and only that one fails.
+# The first row meets nodes that have just started, which is the hardest.
 ROWS = ((0, 2.0), (0, 0), (0.3, 0), (0.6, 0), (1.0, 0), (0, 0.5), (0, 1.0), (0, 2.0))
 ALLOWED_SECONDS, WATCHED_SECONDS = 15, 24
 PROXY_HOST = "127.0.0.2"

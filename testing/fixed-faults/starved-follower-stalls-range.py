@@ -1,6 +1,6 @@
 """One replica of a busy range dies, and the other follower gets to run for 30 ms every 2 s. The range should go on after
-"an election, of up to six round trips", with two round trips for a call (testing/simulation/README.md), which makes 16 s.
-In some runs no charge is allowed for over 22 s.
+an election of up to six round trips, with two round trips for a call (testing/simulation/README.md), which makes 16 s.
+No charge for over 22 s is wrong.
 
 With CONTROL=1 the follower runs freely.
 """
