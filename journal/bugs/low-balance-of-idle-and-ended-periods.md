@@ -13,7 +13,6 @@
 **Beside a change or a wallet.** That first fix missed a period if a change applied before the period was watched, or if a wallet passed over it or came to rest in it. Judging such a period by its size alone sent false alerts beside rollover.
 Now the leader opens an outage's periods ahead of any change, and apply watches them before it makes the change (`WatchChain.watchMissedPeriods`). Those after a waiting change get its terms once it is made. The wallet of a limit with `alert_below` does not rest until it has reached the present.
 
-**After a deletion.** A split workspace also sent a false alert for a hold that was committed just after its limit was deleted. Holders now note that work as late too.
-If the limit is put again in the same period, that sum is still left out of the period's last census. So a balance that turns low only after the last census of the running period, and by less than that sum, is not told.
+**After a deletion.** A split workspace also sent a false alert for a hold that was committed just after its limit was deleted. Holders now note that work as late too. If the limit is put again in the same period, home notes that this sum is now spent.
 
-**Tests.** Two cases of `AlertsFromStateTest`, and three stories of `AlertsAgainstReferenceTest`. Its random histories also run with an `alert_below` eight times as high, where most idle periods are low.
+**Tests.** Two cases of `AlertsFromStateTest`, and four stories of `AlertsAgainstReferenceTest`. Its random histories also run with an `alert_below` eight times as high, where most idle periods are low.

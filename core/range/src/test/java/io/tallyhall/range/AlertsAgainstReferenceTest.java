@@ -116,6 +116,10 @@ class AlertsAgainstReferenceTest {
         delete the workspace; commit k1 200
         """,
         """
+        change to plan [cap 1800/1h below 1000]; SPLIT; reserve k1 500 until 01:00; delete cap
+        commit k1 500; put cap 1800/1h below 1000; wait until 00:10; record k2 400; delete cap
+        """,
+        """
         change to plan [cap 200/2h soft]; charge k2 100; change to plan [cap 1400/2h]; record k3 600
         refund k3 400; grant g5 100 on cap expires never; charge k6 700
         replace cap 1100/2h soft at 30 at 80 at 150; charge k8 300; refund k6; record k10 200

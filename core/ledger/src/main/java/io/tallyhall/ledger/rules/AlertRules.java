@@ -409,11 +409,16 @@ public class AlertRules {
     return null;
   }
 
-  private AlertWatch tellBalance(AlertWatch watch, Limit limit, LimitUsage row, long lateWork) {
-    Allotment pool = home.peek(watch.budget());
+  private AlertWatch tellBalance(AlertWatch before, Limit limit, LimitUsage row, long lateWork) {
+    Allotment pool = home.peek(before.budget());
+    AlertWatch watch =
+        lateWork > 0 && runs(limit, pool)
+            ? before.with(before.history().uncensused().havingSpent(lateWork))
+            : before;
     ArmedBalance armed = watch.history().uncensused().balance();
     if (armed != null && (!limit.live() || pool.period().endMs() <= nowMs)) {
-      return tell(armed, watch.cap() - watch.history().takenOver() + lateWork, watch, row)
+      long unspent = Math.max(0, lateWork - watch.history().uncensused().earlierLateWork());
+      return tell(armed, watch.cap() - watch.history().takenOver() + unspent, watch, row)
           .with(watch.history().uncensused().withBalance(armed.afterACensus()));
     } else if (limit.spec().extras().lowBalance() == 0 || !runs(limit, pool)) {
       return watch;
