@@ -33,3 +33,8 @@ The wallet of 0.8.0 and this one gave the same bytes, statements and lists after
 - A resend of a lifetime limit's grant counts anew once 1,000 later ones are spent and its key's record has gone. Other limits always had that bound.
 - Spent credits with different expiries are not summed up, since a raise must give each back with its own. They stay until they expire.
 - A period that is not current still sums its spans for each call, until its holds end. A soft limit's grant visits the grants that have something left.
+
+## Spent credits whose expiries differ
+
+A raise of a lifetime limit gives back each spent credit with its own expiry, so an exact answer needs an amount for each distinct expiry that is still ahead.
+Summing them by the day or month would bound that. But the earliest expiry takes credit from the customer, and the latest lets expired credit pay. A refused grant is the lesser harm, so they stay, and a test of `BoundedEntriesTest` is expected to fail.

@@ -19,7 +19,6 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 - After the upgrade, old members' rows under a limit with `alert_at` grow by their subject's name, with no room reserved.
 - A node that 0.8.0 filled past its budget needs a larger heap to replay its log.
 - The first change under a new leader of home can go by that node's heap, although another node has less.
-- Spent credits whose expiries all differ stay in a lifetime limit's wallet until they expire, so very distant ones still fill it.
 - A recount is not charged to its entry's allowance (seed 1150 of the fuzzer).
 - `status` can advise a `vouch` that is then refused, because it would undo a split.
 - On one machine, the worst second of `hot-split.json` was longer than 0.8.0's in five pairs of six. ([runs](cold-load.md#results))
@@ -107,7 +106,6 @@ A seed repeats its run only on the build that found it. The first four ran with 
 
 ## Memory
 
-- By reading, a lifetime limit keeps every spent credit that never expires, since a raise could give it back. So its wallet grows with each top-up.
 - A node with four lanes that restarted with too little index memory took 11% more than that bound in one run, and kept it in another. ([story](bugs/lanes-pass-the-index-memory.md))
 - An ended hold with a subject keeps its memory until its time to live is over, if one message is lost. ([story](bugs/released-holds-of-subjects-block-reserves.md))
 - A read of history has no bound in bytes.

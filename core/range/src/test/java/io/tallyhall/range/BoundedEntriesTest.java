@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Other workspaces wait while an entry applies, so what one workspace holds must not lengthen it.
@@ -308,6 +309,23 @@ class BoundedEntriesTest {
         .isEqualTo(100L * topUps)
         .isEqualTo(rig.usage().remaining());
     rig.assertSound();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a raise must give each one back with its own expiry",
+      withExceptions = AssertionError.class)
+  void spentCreditsAreSummedUpEvenIfAllTheirExpiriesDiffer() {
+    Rig rig = new Rig();
+    rig.ask(put(LIFETIME, 0));
+    for (int i = 0; i < 2_500; i++) {
+      rig.ask(new Request.Grant(SHOP, "tokens", "g" + i, 100, rig.millis() + 365 * DAY_MS + i));
+      rig.charge("k" + i, 100);
+      if (i % 100 == 0) {
+        rig.skipTo(rig.millis() + DAY_MS);
+      }
+    }
+    assertThat(home(rig).footprint().grants()).isLessThan(1_500);
   }
 
   @Test
