@@ -16,7 +16,6 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 ### Memory and waiting
 
 - When 40 workspaces each took 1,000 subjects over 32 thresholds at once on 128 MB, another workspace's reserve waited 6 to 8 s, against 0.5 s without alerts. The machine was crowded, and the cause is not known.
-- After the upgrade, old members' rows under a limit with `alert_at` grow by their subject's name, with no room reserved.
 - A node that 0.8.0 filled past its budget needs a larger heap to replay its log.
 - The first change under a new leader of home can go by that node's heap, although another node has less.
 - A recount is not charged to its entry's allowance (seed 1150 of the fuzzer).

@@ -28,3 +28,9 @@ That stop holds only on a node that has reserved over 5/4 of its budget, which a
 `CostLaws` weighs each range's objects with JOL, against its count. It compares an entry's steps with its commands and the visits that it charged. A `FuzzedCrowd` then admits nothing more, and goes on with calls that cannot be refused. The state must stay within what was counted by then.
 
 A wrong guess: that the wallets' weight would do for a review. A watch takes about 3,000 steps, which is four times what that gave it.
+
+## What stays unreserved
+
+A member's row of 0.8.0 takes its subject's name at its next call, if its limit has `alert_at`. The row does not say how long that is. Reserving the longest would nearly quadruple what such rows count as, and refuse new subjects on nodes that have room. Leaving the name out would keep cuts from being told. So a test of `SubjectMemoryTest` is expected to fail.
+
+No rule can fit a million subjects with a sliding limit into 1 GiB. A window in full use takes hundreds of bytes, which is more than the state's quarter of the heap has for each, and their charges may not be refused.

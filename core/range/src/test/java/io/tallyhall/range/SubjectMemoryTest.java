@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A row counts at its full size from the start, since no charge on it may be refused later. */
 class SubjectMemoryTest {
@@ -136,8 +137,20 @@ class SubjectMemoryTest {
 
   @Test
   void theUpgradeLengthensNoRowOfAMemberWithoutAlerts() {
+    upgradeMembersOf(DAILY.withPer(Per.MEMBER));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its alerts need its subject's name, whose length no old row tells",
+      withExceptions = AssertionError.class)
+  void norOfOneWithAlerts() {
+    upgradeMembersOf(DAILY.withPer(Per.MEMBER).withAlertAt(80));
+  }
+
+  private void upgradeMembersOf(LimitSpec spec) {
     Rig old = new Rig(8);
-    old.ask(new Request.PutLimit(SHOP, "tokens", DAILY.withPer(Per.MEMBER), 100, null, 0));
+    old.ask(new Request.PutLimit(SHOP, "tokens", spec, 100, null, 0));
     List<Party> members =
         IntStream.range(0, 500).mapToObj(i -> Party.of("s".repeat(250), "m" + i)).toList();
     members.forEach(it -> decided(old, Decide.charge(SHOP, "k" + keys++, tokens(1)).by(it)));
