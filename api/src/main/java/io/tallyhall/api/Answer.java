@@ -382,7 +382,8 @@ public sealed interface Answer {
 
   /**
    * {@code limits}: those in whose current period it takes room; null unless they were asked for.
-   * Likewise {@code reported}, which its expiry would bill.
+   * Likewise {@code reported}, which its expiry would bill, and is 0 on the meter of a concurrent
+   * limit.
    */
   record OpenHold(
       String key,

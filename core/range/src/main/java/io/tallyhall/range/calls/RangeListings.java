@@ -14,6 +14,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.command.Details;
 import io.tallyhall.ledger.command.Hold;
+import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.state.LedgerState;
 import java.nio.charset.StandardCharsets;
@@ -119,10 +120,17 @@ public final class RangeListings {
     return Details.partyOf(hold.details()).upTo(level).equals(party.upTo(level));
   }
 
+  /** The room that its expiry would not free. On a concurrent limit's meter that is none. */
   private static Amounts reportedBy(Account account, Hold hold) {
-    return hold.progress() == null
-        ? Amounts.NONE
-        : account.limitSet().amountsOf(hold.progress().totals());
+    if (hold.progress() == null) {
+      return Amounts.NONE;
+    }
+    Cost kept = hold.progress().totals();
+    for (int id : hold.limits()) {
+      Limit limit = account.limitSet().limit(id);
+      kept = limit.spec().isConcurrent() ? kept.capped(limit.meter(), 0) : kept;
+    }
+    return account.limitSet().amountsOf(kept);
   }
 
   /** A limit that was put after the hold did not admit it, though it caps the same meter. */
