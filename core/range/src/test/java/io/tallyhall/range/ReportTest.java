@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.CallNumber;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -384,6 +387,68 @@ class ReportTest {
         .map(it -> PlansTest.decided(rig, Decide.charge(SHOP, "k" + it, tokens(it))).status())
         .containsExactly(Status.DENIED, Status.ALLOWED);
     rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, WORKSPACE, 0",
+    "3, WORKSPACE, 0",
+    "3, WORKSPACE, 5",
+    "1, SUBJECT, 0",
+    "3, MEMBER, 0"
+  })
+  void aHoldDoesNotGrowPastALimitThatBeganFromZero(int ways, Per level, long credit) {
+    rig = Rig.withLimit(1_000_000, ways);
+    key = rig.keyIn(ways - 1);
+    LimitSpec hard = LimitSpec.of("tokens", PeriodKind.DAY).withPer(level);
+    PlansTest.decided(rig, new Request.PutLimit(SHOP, "cap", hard, 10_000, null, 0));
+    if (credit > 0) {
+      PlansTest.decided(rig, new Request.Grant(SHOP, "cap", "paid", credit, Answer.NEVER));
+    }
+    PlansTest.decided(rig, Decide.reserve(SHOP, key, tokens(10), 60_000).by(Party.of("ann", "a")));
+    LimitSpec anchored = hard.withCalendar(hard.timeZone(), rig.millis() - 1_000);
+    PlansTest.decided(rig, new Request.PutLimit(SHOP, "cap", anchored, 100, null, 0).replacing());
+
+    assertThat(grow(5_000)).isFalse();
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, WORKSPACE", "3, WORKSPACE", "3, SUBJECT"})
+  void aLateCopyOfARefusedGrowthIsRefusedTooButANewCallGrows(int ways, Per level) {
+    rig = Rig.withLimit(1_000, ways);
+    LimitSpec cap = LimitSpec.of("tokens", PeriodKind.DAY).withPer(level);
+    PlansTest.decided(rig, new Request.PutLimit(SHOP, "cap", cap, 100, null, 0));
+    key = rig.keyIn(ways - 1);
+    Party ann = level == Per.SUBJECT ? Party.of("ann") : Party.NONE;
+    PlansTest.decided(rig, Decide.reserve(SHOP, key, tokens(10), 60_000).by(ann));
+    PlansTest.decided(rig, Decide.reserve(SHOP, "other", tokens(90), 60_000).by(ann));
+    assertThat(growInCall(1)).isFalse();
+
+    PlansTest.decided(rig, Decide.release(SHOP, "other"));
+    rig.ranges.forEach(range -> range.changeLeader(true));
+
+    assertThat(List.of(1, 2)).map(this::growInCall).containsExactly(false, true);
+    rig.assertSound();
+  }
+
+  @Test
+  void aListedHoldKeepsNoRoomThatItHasReportedOnAConcurrentLimit() {
+    rig = Rig.withLimit(1_000, 1);
+    LimitSpec atOnce = LimitSpec.of("images", PeriodKind.CONCURRENT);
+    rig.ask(new Request.PutLimit(SHOP, "images", atOnce, 2, null, 0));
+    rig.ask(Decide.reserve(SHOP, "k", both(1, 1), 60_000));
+    rig.ask(Decide.report(SHOP, "k", both(1, 1), 60_000));
+
+    var page = rig.ask(new Request.ListHolds(SHOP, Position.home(SHOP), 10, true, true));
+    assertThat(((Answer.Holds) page).holds().getFirst().reported())
+        .extracting(it -> it.get("tokens"), it -> it.get("images"))
+        .containsExactly(1L, 0L);
+  }
+
+  private Boolean growInCall(int count) {
+    Decide call = report(1).growingTo(tokens(100)).numbered(CallNumber.of(77, count));
+    return ((Answer.Reported) PlansTest.decided(rig, call)).grown();
   }
 
   private Boolean grow(long size) {

@@ -169,6 +169,11 @@ public record Wallets(Account account) {
     return use == Use.GROW ? wallet(limit).roomToGrow(period) : wallet(limit).room(period);
   }
 
+  /** For a period that its wallet has: whether what it takes comes off that other limit too. */
+  public boolean sharesItsSize(int limit, Allotment own, Limit other) {
+    return wallet(limit).sharesItsSize(keyOf(limit, own), other.id());
+  }
+
   /** The list of grants, if the limit's current period has that much work over all holders. */
   public List<Balance> balances(int limit, Allotment current, long work) {
     return wallet(limit).balancesAfter(uncounted(current, work));

@@ -172,8 +172,9 @@ public final class ClaimJudge {
   }
 
   /**
-   * From cluster format 9: what is left of that verdict on a growth, if a soft limit has turned
-   * hard since it admitted the hold. Their wallet knows what the two have left.
+   * From cluster format 9: what is left of that verdict on a growth, if a hard limit has replaced
+   * one that admitted the hold. Only their wallet knows whether the two share a size, and what that
+   * has left for a soft one.
    */
   public static Verdict boundingGrowth(
       Account account, Needs needs, Evidence evidence, Verdict verdict, long nowMs) {
@@ -181,28 +182,26 @@ public final class ClaimJudge {
       return verdict;
     }
     for (int i = 0; i < needs.lineCount(); i++) {
-      int limit = needs.limit(i);
+      Limit old = account.limitSet().limit(needs.limit(i));
+      Limit hard = account.limitSet().hardLimitInPlaceOf(old);
       long more = needs.asked(account, i);
-      if (more > 0 && hasTurnedHard(account, limit)) {
-        Allotment own = account.peek(limit, needs.timeMs());
-        WalletRoute route = needs.route(account, i, nowMs);
-        if (route != WalletRoute.BY_WALLET) {
-          return deniedBy(i);
-        } else if (account.wallets().free(route, Use.GROW, limit, own) < more) {
-          return evidence.room(account, limit, own) <= own.free() ? deniedBy(i) : Verdict.AGAIN;
-        }
+      if (hard == null || more == 0 || !old.spec().isPooled()) {
+        continue;
+      }
+      Allotment own = account.peek(old.id(), needs.timeMs());
+      WalletRoute route = needs.route(account, i, nowMs);
+      boolean isInAWallet = route == WalletRoute.BY_WALLET;
+      if (!old.outlived(own.period())
+          && !(isInAWallet && account.wallets().sharesItsSize(old.id(), own, hard))) {
+        return deniedBy(i);
+      } else if (old.spec().soft() && !isInAWallet) {
+        return deniedBy(i);
+      } else if (old.spec().soft()
+          && account.wallets().free(route, Use.GROW, old.id(), own) < more) {
+        return evidence.room(account, old.id(), own) <= own.free() ? deniedBy(i) : Verdict.AGAIN;
       }
     }
     return verdict;
-  }
-
-  private static boolean hasTurnedHard(Account account, int id) {
-    Limit admitting = account.limitSet().limit(id);
-    Limit live = account.limitSet().live(admitting.name());
-    return live != null
-        && account.kind(id).isSoft()
-        && !account.kind(live.id()).isSoft()
-        && admitting.spec().sharesItsSizeWith(live.spec());
   }
 
   /** Away from home only a proof denies, and there is none while a wallet may add to the cap. */

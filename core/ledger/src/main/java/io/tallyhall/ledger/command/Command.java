@@ -145,11 +145,14 @@ public sealed interface Command {
   /** Stores the totals with the hold, and extends it. */
   record Report(Position position, Cost totals, long ttlMs) implements OnHold {}
 
-  /** Raises what a hold with a report holds to {@code size}, on all of its meters or none. */
-  record Grow(Position position, Cost size, Proof proof) implements Spending, OnHold {
+  /**
+   * Raises what a hold with a report holds to {@code size}, on all of its meters or none. {@code
+   * call} is its number, from cluster format 9, or else 0.
+   */
+  record Grow(Position position, Cost size, long call, Proof proof) implements Spending, OnHold {
     @Override
     public Grow with(Proof newProof) {
-      return new Grow(position, size, newProof);
+      return new Grow(position, size, call, newProof);
     }
   }
 

@@ -22,7 +22,7 @@ public final class CommandRow {
   public int rank;
   public long ttlMs;
   public long untilMs;
-  private long call;
+  public long call;
   private long fromMs;
   public byte[] key = NO_KEY;
   public String owner = "";
@@ -60,7 +60,9 @@ public final class CommandRow {
         ttlMs = in.varint();
         cost = Cost.read(in);
       }
-      case GROW -> {
+      case GROW, NUMBERED_GROW -> {
+        call = tag == Tag.GROW ? 0 : in.varint();
+        tag = Tag.GROW;
         cost = Cost.read(in);
         proof = Proof.read(in);
       }
@@ -129,7 +131,7 @@ public final class CommandRow {
       case COMMIT, VERSION_1_COMMIT, FINAL_REPORT ->
           new Command.Commit(position, cost(), keptOpen, proof, commitForm());
       case REPORT -> new Command.Report(position, cost(), ttlMs);
-      case GROW -> new Command.Grow(position, cost(), proof);
+      case GROW -> new Command.Grow(position, cost(), call, proof);
       case RELEASE -> new Command.Release(position);
       case EXTEND -> new Command.Extend(position, ttlMs);
       case EXTEND_UNTIL -> new Command.ExtendUntil(position, untilMs);

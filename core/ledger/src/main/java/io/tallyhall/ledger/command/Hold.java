@@ -45,6 +45,7 @@ public record Hold(
   private static final int HAS_PROGRESS = 1;
   private static final int HAS_DETAILS = 2;
   private static final int HAS_RENEWALS = 4;
+  private static final int HAS_GROWTHS = 8;
 
   public Hold(
       Position position,
@@ -100,6 +101,21 @@ public record Hold(
       renewed = renewed.lastingUntil(fromMs + renew.ttlMs());
     }
     return renew.totals() == null ? renewed : renewed.reporting(renew.totals());
+  }
+
+  /** No copy of the call with that number may grow it any more. 0 is no number. */
+  public Hold afterTheGrowthOf(long call) {
+    Renewals known = renewals == null ? Renewals.NONE : renewals;
+    return call == 0 ? this : with(cost, expiresAtMs, progress, known.withDecidedGrowth(call));
+  }
+
+  public boolean hasDecidedTheGrowthOf(long call) {
+    return renewals != null && renewals.decidedGrowths().contains(call);
+  }
+
+  /** As it is if home denies the growth that would have made it that one. */
+  public Hold insteadOf(Hold grown) {
+    return with(cost, expiresAtMs, progress, grown.renewals);
   }
 
   /** Only for one with a report. */
@@ -190,7 +206,8 @@ public record Hold(
         .varint(
             (progress == null ? 0 : HAS_PROGRESS)
                 | (details == null ? 0 : HAS_DETAILS)
-                | (renewals == null ? 0 : HAS_RENEWALS));
+                | (renewals == null ? 0 : HAS_RENEWALS)
+                | (renewals == null || renewals.decidedGrowths().isEmpty() ? 0 : HAS_GROWTHS));
     if (progress != null) {
       progress.write(out);
     }
@@ -253,12 +270,12 @@ public record Hold(
     Renewals renewals = null;
     if (count == FLAGS_FOLLOW) {
       long flags = in.varint();
-      if (flags <= 0 || flags > (HAS_PROGRESS | HAS_DETAILS | HAS_RENEWALS)) {
+      if (flags <= 0 || flags > (HAS_PROGRESS | HAS_DETAILS | HAS_RENEWALS | HAS_GROWTHS)) {
         throw new MalformedException("a hold has flags that are unknown to this release");
       }
       progress = (flags & HAS_PROGRESS) == 0 ? null : Progress.read(in);
       details = (flags & HAS_DETAILS) == 0 ? null : Details.read(in);
-      renewals = (flags & HAS_RENEWALS) == 0 ? null : Renewals.read(in);
+      renewals = (flags & HAS_RENEWALS) == 0 ? null : Renewals.read(in, (flags & HAS_GROWTHS) != 0);
       count = in.count();
     }
     int[] limits = readLimits(count, in);

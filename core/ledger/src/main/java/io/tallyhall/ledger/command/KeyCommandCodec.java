@@ -30,8 +30,11 @@ public final class KeyCommandCodec {
       case Command.Commit commit -> writeCommit(commit, out);
       case Command.Report(Position position, Cost totals, long ttlMs) ->
           totals.write(start(Tag.REPORT, position, out).varint(ttlMs));
-      case Command.Grow(Position position, Cost size, Proof proof) -> {
-        size.write(start(Tag.GROW, position, out));
+      case Command.Grow(Position position, Cost size, long call, Proof proof) -> {
+        size.write(
+            call == 0
+                ? start(Tag.GROW, position, out)
+                : start(Tag.NUMBERED_GROW, position, out).varint(call));
         proof.write(out);
       }
       case Command.Release(Position position) -> writeRelease(position, out);

@@ -6,6 +6,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * had begun when it was applied, so their copies may count from then, however late they arrive. A
  * call is left out once a later one of its sender has asked for at least as long, since a copy that
  * counts from that one adds nothing. From cluster format 7.
+ *
+ * @param decidedGrowths the last calls that were refused more room, whose copies must not get it.
+ *     One that got it may be among them. From cluster format 9.
  */
-public record Renewals(List<Call> calls) {
+public record Renewals(List<Call> calls, List<Long> decidedGrowths) {
   /** Of callers. One that finds them all taken by other senders extends nothing. */
   public static final int MAX_CALLS = 4_096;
 
@@ -24,7 +28,7 @@ public record Renewals(List<Call> calls) {
   /** Encoded. */
   public static final int MOST_BYTES_EACH = 24;
 
-  static final Renewals NONE = new Renewals(List.of());
+  static final Renewals NONE = new Renewals(List.of(), List.of());
 
   public record Call(long number, long fromMs, long ttlMs) {
     boolean covers(Call other) {
@@ -70,13 +74,20 @@ public record Renewals(List<Call> calls) {
     } else if (!isOfANode && (own.size() > FEW_CALLS || callersCalls(kept) > MAX_CALLS)) {
       joinEarliest(kept, own.stream().sorted(Comparator.comparingLong(Call::number)).toList());
     }
-    return new Renewals(kept);
+    return new Renewals(kept, decidedGrowths);
   }
 
   /** Cluster formats 7 and 8 forgot the oldest call, whose copy then extended the hold. */
   Renewals withFew(Call call) {
     List<Call> kept = including(call);
-    return kept == null ? this : new Renewals(kept.subList(0, Math.min(kept.size(), FEW_CALLS)));
+    return kept == null
+        ? this
+        : new Renewals(kept.subList(0, Math.min(kept.size(), FEW_CALLS)), decidedGrowths);
+  }
+
+  Renewals withDecidedGrowth(long number) {
+    return new Renewals(
+        calls, Stream.concat(Stream.of(number), decidedGrowths.stream()).limit(FEW_CALLS).toList());
   }
 
   /** Null if that adds nothing. */
@@ -113,9 +124,14 @@ public record Renewals(List<Call> calls) {
 
   void write(ByteWriter out) {
     out.list(calls, (call, to) -> to.varint(call.number).varint(call.fromMs).varint(call.ttlMs));
+    if (!decidedGrowths.isEmpty()) {
+      out.list(decidedGrowths, (number, to) -> to.varint(number));
+    }
   }
 
-  static Renewals read(ByteReader in) {
-    return new Renewals(in.list(from -> new Call(from.varint(), from.varint(), from.varint())));
+  static Renewals read(ByteReader in, boolean hasGrowths) {
+    return new Renewals(
+        in.list(from -> new Call(from.varint(), from.varint(), from.varint())),
+        hasGrowths ? in.list(ByteReader::varint) : List.of());
   }
 }

@@ -39,6 +39,7 @@ public enum Tag {
   REPORT(29),
   FINAL_REPORT(30),
   GROW(31),
+  NUMBERED_GROW(176),
   ADD_WORK(32),
   EXTEND_UNTIL(33),
   RENEW(110),

@@ -311,6 +311,11 @@ public record Limit(
     return switchesMs().reduce(createdAtMs, Math::max);
   }
 
+  /** For one that is not live: whether it went only after that period of its own had ended. */
+  public boolean outlived(Period period) {
+    return !period.isEndless() && period.endMs() <= liveUntilMs();
+  }
+
   public boolean tellsItsBalance() {
     return spec.extras().lowBalance() > 0;
   }

@@ -94,7 +94,7 @@ record ClaimCommands(
     } else if (mayClaim.command() instanceof Command.Grow grow && !isDue(position)) {
       Hold hold = requireNonNull(holds.get(position));
       account = accounts.get(position, hold.rank());
-      pending = PendingClaim.ofGrowth(account, hold, grow.size());
+      pending = PendingClaim.ofGrowth(account, hold.afterTheGrowthOf(grow.call()), grow.size());
     } else {
       HoldTerms hold = requireNonNull(holds.terms(position));
       account = accounts.get(position, hold.rank());
@@ -110,6 +110,7 @@ record ClaimCommands(
       if (ofParty == null) {
         return Outcome.Wait.PARTYS_ROOM_IS_UNKNOWN;
       } else if (rules.endsAtItsHolder(pending.claim(), ofParty)) {
+        noteRefusedGrowth(pending);
         return Outcome.Plain.NOT_GROWN;
       }
       pending = pending.limitedBy(ofParty, account.limitSet());
@@ -136,6 +137,12 @@ record ClaimCommands(
 
   private PartyBudgets budgetsOf(Account account, PendingClaim pending) {
     return new PartyBudgets(ledger, account, Details.partyOf(pending.details()));
+  }
+
+  private void noteRefusedGrowth(PendingClaim growth) {
+    if (ledger.usesFormat9()) {
+      holds.put(requireNonNull(holds.get(growth.position())).insteadOf((Hold) growth.wanted()));
+    }
   }
 
   private boolean isDue(Position hold) {
@@ -334,6 +341,9 @@ record ClaimCommands(
         Refunds.count(ledger, account, pending, claim.refund());
         new AlertWork(ledger, account).review();
       }
+    }
+    if (verdict.kind() == Verdict.Kind.DENIED && claim.kind() == Claim.Kind.GROWTH) {
+      noteRefusedGrowth(pending);
     }
     KeyState state = pending.stateAfter(verdict, account.limitSet());
     if (state != null) {

@@ -62,7 +62,7 @@ final class HoldRules {
       case REPORT -> become(whole(hold).reporting(row.cost()).lastingUntil(timeMs + row.ttlMs));
       case RENEW ->
           become(whole(hold).renewedBy((Command.Renew) row.onKey(), timeMs, ledger.usesFormat9()));
-      case GROW -> grow(hold, row.cost(), row.proof);
+      case GROW -> noting(grow(hold, row.cost(), row.proof), hold, row.call);
       case REVIEW -> whole(hold);
       default -> throw new AssertionError(row.tag);
     };
@@ -175,6 +175,13 @@ final class HoldRules {
     countCoveredEnd(account, hold, null);
     KeyRecord record = effects.become(hold.position(), hold.details(), hold.unused(state), timeMs);
     return state == HoldState.RELEASED ? Outcome.Plain.AS_ASKED : record;
+  }
+
+  private Outcome noting(Outcome ofAGrowth, HoldTerms hold, long call) {
+    if (ofAGrowth == Outcome.Plain.NOT_GROWN && call != 0) {
+      become(whole(hold).afterTheGrowthOf(call));
+    }
+    return ofAGrowth;
   }
 
   /** All or none, on the limits and in the periods that admitted it. */

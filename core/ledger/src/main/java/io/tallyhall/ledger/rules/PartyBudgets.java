@@ -128,6 +128,14 @@ public final class PartyBudgets {
     if (use.isOnHold() && !row.countsHolds(limit, period.endMs())) {
       return use == Use.GROW ? LimitKind.DENIED : 0;
     }
+    if (use == Use.GROW
+        && asked > 0
+        && ledger.usesFormat9()
+        && account.limitSet().hardLimitInPlaceOf(limit) != null
+        && !limit.outlived(period)) {
+      // That one has begun from zero, and would neither bound the growth nor count it.
+      return LimitKind.DENIED;
+    }
     LimitKind kind = LimitKind.ofOneCounter(met.spec());
     if (use == Use.GROW && kind.isSoft() && ledger.usesFormat9()) {
       // The limit may have turned hard since it admitted the hold.

@@ -114,7 +114,10 @@ public class Rulebook implements Edition {
     return size.beyond(hold.cost()).withoutZeros();
   }
 
-  /** Whether room on the limit that admitted a hold is room on that live one too. */
+  /**
+   * Whether room on the limit that admitted a hold may be room on that live one too. The growth's
+   * judges then ask whether the one has really gone on from the other.
+   */
   public boolean standsFor(Limit admitting, Limit live) {
     return admitting.id() == live.id()
         || (admitting.name().equals(live.name())

@@ -247,6 +247,12 @@ public final class Wallet {
     return Math.min(spending.headroom(), room(period) + state.lentForGrowth(spending).sum());
   }
 
+  /** Whether some period of that limit spends the same size. */
+  public boolean sharesItsSize(CounterKey period, int limit) {
+    Source size = spendingOf(period).size;
+    return state.periods.stream().anyMatch(it -> it.key.limit() == limit && it.size.equals(size));
+  }
+
   public Reading reading(CounterKey period) {
     return reading(spendingOf(period));
   }

@@ -155,7 +155,7 @@ final class Job {
     if (state == State.OPEN
         && size > held
         && !limits.live().isEmpty()
-        && limits.live().stream().allMatch(live -> countsOn(live.terms))
+        && limits.live().stream().allMatch(this::countsOn)
         && admittedBy.stream()
             .allMatch(it -> isUnbounded(it) || size - held <= it.latest().roomToGrow())) {
       holdMore(size - held);
@@ -173,10 +173,10 @@ final class Job {
   }
 
   /** What a limit holds comes off the one that goes on from it. */
-  private boolean countsOn(Terms live) {
+  private boolean countsOn(Limit live) {
     return admittedBy.stream()
-        .map(tally -> tally.limit().terms)
-        .anyMatch(own -> own.countsLike(live));
+        .filter(it -> it.limit().terms.countsLike(live.terms))
+        .anyMatch(it -> live.terms.soft() || it.passesNothingBy(live));
   }
 
   private void holdMore(long amount) {

@@ -73,6 +73,10 @@ final class PlainWallet {
     balance();
   }
 
+  boolean spendsSizeOf(Period period, Limit limit) {
+    return periods.stream().anyMatch(it -> it.limit.equals(limit) && it.size.equals(period.size));
+  }
+
   void grant(String key, long amount, @Nullable Long expiresAtMs) {
     closeSpan();
     Source grant;

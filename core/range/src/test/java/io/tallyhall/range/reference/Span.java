@@ -44,6 +44,11 @@ final class Span implements Tally {
   }
 
   @Override
+  public boolean passesNothingBy(Limit live) {
+    return period.endMs <= limit().lastLiveAtMs || wallet.spendsSizeOf(period, live);
+  }
+
+  @Override
   public long room() {
     return period.room();
   }

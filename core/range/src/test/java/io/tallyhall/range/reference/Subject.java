@@ -46,6 +46,12 @@ final class Subject {
     }
 
     @Override
+    public boolean passesNothingBy(Limit live) {
+      Counter last = latest();
+      return last.limit.equals(live) || last.endMs <= last.limit.lastLiveAtMs;
+    }
+
+    @Override
     public long room() {
       return Math.max(0, size + roomBack - used - overage - held());
     }

@@ -9,6 +9,9 @@ interface Tally {
     return this;
   }
 
+  /** Whether what it takes comes off that live limit, or lies in a period before the change. */
+  boolean passesNothingBy(Limit live);
+
   /** How much more would fit. */
   long room();
 
