@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Party;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.history.Exchange;
@@ -263,14 +264,15 @@ public final class BudgetEffects {
    */
   private void refusedGrowth(
       AuditedWorkspace workspace, KeyOutcome key, Reports reports, long heldAtMs, Exchange report) {
-    Amounts size = reports.sureSize(report.start());
+    long from = firstAttemptAt(key, report);
+    Amounts size = reports.sureSize(from);
     List<AuditedLimit> limits = new ArrayList<>();
     for (AuditedLimit limit : workspace.limits) {
       SentChanges changes = limit.changes();
       if (!size.toMap().containsKey(limit.spec().meter())) {
         continue;
       }
-      if (changes.mayExist(report.start(), report.end())
+      if (changes.mayExist(from, report.end())
           && !changes.mustExist(key.askedAt, key.decisionSeenAt)) {
         return;
       } else if (changes.mayExist(key.askedAt, key.decisionSeenAt)) {
@@ -280,13 +282,25 @@ public final class BudgetEffects {
     for (String meter : size.toMap().keySet()) {
       if (limits.stream()
           .filter(limit -> limit.spec().meter().equals(meter))
-          .noneMatch(limit -> limit.changes().mustExist(report.start(), report.end()))) {
+          .noneMatch(limit -> limit.changes().mustExist(from, report.end()))) {
         return;
       }
     }
     Amounts more = report.decide().growTo().beyond(size);
-    refusedGrowths.add(
-        new RefusedGrowth(workspace, limits, more, heldAtMs, report.start(), report.end()));
+    refusedGrowths.add(new RefusedGrowth(workspace, limits, more, heldAtMs, from, report.end()));
+  }
+
+  /** A refusal binds all attempts of a numbered call, so an earlier one may have met it. */
+  private static long firstAttemptAt(KeyOutcome key, Exchange report) {
+    long first = report.start();
+    for (Exchange other : key.attempts) {
+      if (report.decide().number() != 0
+          && other.request() instanceof Request.Decide call
+          && call.number() == report.decide().number()) {
+        first = Math.min(first, other.start());
+      }
+    }
+    return first;
   }
 
   private void anyPeriod(
