@@ -371,9 +371,9 @@ class ReportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void aHoldGrowsIntoWhatIsLeftOnceItsSoftLimitHasTurnedHard(int ways) {
-    rig = Rig.withLimit(1_000, ways);
+  @CsvSource({"1, 9", "3, 9", "1, 8", "3, 8"})
+  void aHoldGrowsIntoWhatIsLeftOnceItsSoftLimitHasTurnedHard(int ways, int formatOfTheChange) {
+    rig = Rig.withLimit(1_000, ways, formatOfTheChange);
     key = rig.keyIn(ways - 1);
     LimitSpec hard = LimitSpec.of("tokens", PeriodKind.DAY);
     rig.ask(new Request.PutLimit(SHOP, "cap", hard.withSoft(true), 100, null, 0));
@@ -381,6 +381,8 @@ class ReportTest {
     rig.ask(new Request.DeleteLimit(SHOP, "cap", null, 0));
     PlansTest.decided(rig, new Request.PutLimit(SHOP, "cap", hard, 300, null, 0));
     PlansTest.decided(rig, Decide.charge(SHOP, "other", tokens(50)));
+    rig.clusterFormat = 9;
+    rig.pass(100);
 
     assertThat(List.of(20L, 251L, 240L)).map(this::grow).containsExactly(true, false, true);
     assertThat(List.of(11L, 10L))

@@ -29,6 +29,10 @@ record WalletCalls(LedgerState ledger, Account account) {
     if (awaitsTheNextEntry(call)) {
       return false;
     }
+    if (call.use() == Use.GROW && ledger.usesFormat9() && account.wallets().predateFormat9()) {
+      // It lends a successor's room only in that format, which else comes with its next change.
+      account.wallets().beginFormat9();
+    }
     boolean isReady = true;
     boolean asksAWallet = false;
     for (int line = 0; line < call.lineCount(); line++) {
