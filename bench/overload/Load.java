@@ -63,6 +63,9 @@ public class Load {
     doubt
   }
 
+  /** No hold expires in its run, and those that a run leaves open do not fill the nodes. */
+  static final int HOLD_BEYOND_MS = 2_000;
+
   static final Amounts ONE = Amounts.of("t", 1);
   static String kind;
   static List<String> urls, seeds;
@@ -286,7 +289,7 @@ public class Load {
                 "hot",
                 key,
                 ONE,
-                op == Op.RESERVE ? 3_600_000 : 0,
+                op == Op.RESERVE ? endMs + HOLD_BEYOND_MS : 0,
                 false,
                 clients.isEmpty() ? System.currentTimeMillis() : 0);
         position = clients.isEmpty() ? request.position() : null;

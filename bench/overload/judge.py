@@ -84,7 +84,7 @@ def rate(values: list[int], start_s: float, end_s: float) -> float:
 
 def stolen(times: Times) -> str:
     nodes, load = (times[f"{name}_stolen"] / times["seconds"] for name in ("nodes", "load"))
-    return f"stolen {nodes:.0%} and {load:.0%}"
+    return f"stolen {max(0, nodes):.0%} and {load:.0%}"
 
 
 def is_robbed(times: Times) -> bool:
@@ -115,6 +115,7 @@ def capacity(rig: Rig, guess: float) -> Capacity:
             break
     c, rounds = sorted(last)[1], ", ".join(f"{it:.0f}" for it in rates)
     print(f"{rig.kind}: C = {c:.0f}/s (of {rounds}); {stolen(times)}")
+    require(c > 0, "patient callers get nothing")
     return Capacity(c, times["probes"] / times["probing"])
 
 

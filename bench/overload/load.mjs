@@ -55,7 +55,7 @@ for await (const line of createInterface({ input: process.stdin })) {
       doubt += op !== "reserve" && !lost;
       (op === "commit"
         ? client.commit("hot", key)
-        : client[op]("hot", { t: 1 }, op === "reserve" ? { key, ttlMs: 3_600_000 } : { key })
+        : client[op]("hot", { t: 1 }, op === "reserve" ? { key, ttlMs: endMs + 2_000 } : { key })
       ).then(heard);
     };
     const heard = ({ status, message, retry_after_ms }) => {

@@ -94,7 +94,8 @@ class Job:
         if op == "commit":
             answer = await self.client.commit("hot", self.key)
         elif op == "reserve":
-            answer = await self.client.reserve("hot", {"t": 1}, key=self.key, ttl=3600)
+            ttl = run.end_ms / 1000 + 2
+            answer = await self.client.reserve("hot", {"t": 1}, key=self.key, ttl=ttl)
         else:
             answer = await self.client.charge("hot", {"t": 1}, key=self.key)
         status = answer.status
