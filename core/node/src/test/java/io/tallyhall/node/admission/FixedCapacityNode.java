@@ -53,6 +53,7 @@ final class FixedCapacityNode {
   boolean isInACrew;
 
   boolean callersAreOutdated;
+  boolean followersAreSlow;
   double decisionsPerMs;
 
   /** Added each way for one caller in ten, as on a machine that is being robbed. */
@@ -155,10 +156,10 @@ final class FixedCapacityNode {
     @Override
     public void send(String address, long id, long timeoutMs, Request request, Position position) {
       if (!address.equals(ADDRESS)) {
-        // A follower is never in trouble, and has a beat but no pace.
+        // A follower has a beat but no pace.
         credit -= isInACrew && request instanceof Request.ConfirmHold ? COST_OF_A_POLL : 0;
         time.after(
-            2 * oneWayNanos + 4 * MS,
+            2 * oneWayNanos + (followersAreSlow ? 150 : 4) * MS,
             () -> caller.get().answered(address, id, atOnce(address, request)));
         return;
       }

@@ -153,6 +153,21 @@ class OverloadTest {
     meetsTheDeadlineAfterAnOutage(Way.HTTP);
   }
 
+  /** As after a power cut. No poll is in time, so a reserve is heard only if its own trip is. */
+  @Test
+  void aSlowNodeWithSlowFollowersKeepsItsTripsShortEnoughToDrain() {
+    callers.reserves = true;
+    node.followersAreSlow = true;
+    node.commitNanos = 25 * MS;
+    node.decisionsPerMs = 8;
+    run(2_000, 4);
+    runWith(Trouble.MOVING, 5_000, 4);
+    run(12_000, 4);
+
+    assertThat(callers.undecided()).as("a quarter of a second's calls").isLessThan(1_000);
+    assertThat(callers.worstSecondMs(0.99)).isLessThan(15_000);
+  }
+
   private void meetsTheDeadlineAfterAnOutage(Way way) {
     callers = callers(250, Retry.BACKOFF);
     callers.way = way;
