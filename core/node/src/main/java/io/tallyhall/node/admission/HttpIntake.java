@@ -130,6 +130,7 @@ public final class HttpIntake {
   private long crowdedUntilNanos;
   private long lastReturnNanos;
   private long decidedNanos;
+  private long decidedAnewNanos;
   private int shortestTimeoutMs;
   private long shortestUntilNanos;
 
@@ -142,6 +143,7 @@ public final class HttpIntake {
     crowdedUntilNanos = intervalNanos;
     lastReturnNanos = intervalNanos;
     decidedNanos = intervalNanos;
+    decidedAnewNanos = intervalNanos;
     shortestUntilNanos = intervalNanos;
     unnamed = new UnnamedTimeouts(intervalNanos);
   }
@@ -165,7 +167,10 @@ public final class HttpIntake {
     long now = thread.nanos();
     noteTimeout(timeoutMs, now);
     adapt(now);
-    int room = wasFull ? bound.calls() / BOUND_PER_OVERLAP : bound.calls();
+    int room =
+        wasFull && bound.isQuickWay(timeoutNanos(timeoutMs))
+            ? bound.calls() / BOUND_PER_OVERLAP
+            : bound.calls();
     return underWay.total() < room
         || underWay.admits(turnOf(workspace.get().hashCode(), true), room);
   }
@@ -233,9 +238,7 @@ public final class HttpIntake {
       long timeoutNanos = timeoutNanos(call.arrival.timeoutMs);
       underWay.leave(call.turn, 1);
       if (!(answer instanceof Answer.Retry)) {
-        decidedNanos = now;
-        long unreadNanos = Math.min(call.arrival.unreadNanos, timeoutNanos / 2);
-        bound.decided(unreadNanos + now - call.startedNanos, call.beside);
+        noteTrip(call, answer, now);
       }
       if (call.namesNoTimeout()) {
         unnamed.ended(answer.replayed() || !call.isAwaited(), now - call.cameNanos > timeoutNanos);
@@ -245,6 +248,17 @@ public final class HttpIntake {
       // After the other answers of this round, so that the calls leave together.
       startsAreDue = true;
       thread.after(0, this::startWaiting);
+    }
+  }
+
+  /** A replay needs no disk, so it counts only while nothing else is answered. */
+  private void noteTrip(Call call, Answer decision, long now) {
+    decidedNanos = now;
+    decidedAnewNanos = decision.replayed() ? decidedAnewNanos : now;
+    if (!decision.replayed() || now - decidedAnewNanos > CROWDED_NANOS) {
+      long mostNanos = timeoutNanos(call.arrival.timeoutMs) / 2;
+      long unreadNanos = Math.min(call.arrival.unreadNanos, mostNanos);
+      bound.decided(unreadNanos + now - call.startedNanos, call.beside);
     }
   }
 

@@ -9,7 +9,7 @@ final class IntakeBound {
   private static final int NONE = Integer.MAX_VALUE / 8;
 
   /** Of the timeout. The rest is for the caller's queue, the network and the slower calls. */
-  private static final double AIM = 0.5;
+  private static final double AIM = 0.55;
 
   /** While no call is turned away, a trip may take this much of the timeout, since it is heard. */
   private static final double HEARD = 0.7;
@@ -28,7 +28,11 @@ final class IntakeBound {
   /** Cores may be short for another cause than these calls, whose way is slow anyway. */
   private static final double LEAST_AIM_PER_WAY = 1.2;
 
+  /** If a trip is late whatever the load, calls are heard only as resends join them. */
+  private static final double AIM_PER_LONG_WAY = 2;
+
   // In an interval.
+  private static final double LEARNING = 0.5;
   private static final double FORGETTING = 0.99;
   private static final double GROWTH_WHILE_FULL = 1.1;
   private static final double GROWTH = 1.25;
@@ -61,6 +65,11 @@ final class IntakeBound {
     return (int) Math.min(calls, Math.max(mostUnderWay, mostBefore));
   }
 
+  /** Otherwise a batch spends most of its trip waiting, and others must overlap with it. */
+  boolean isQuickWay(long timeoutNanos) {
+    return wayNanos < AIM * timeoutNanos;
+  }
+
   void underWay(int count) {
     mostUnderWay = Math.max(mostUnderWay, count);
   }
@@ -83,11 +92,14 @@ final class IntakeBound {
     double tripNanos = (double) tripsNanos / Math.max(1, decided);
     double beside = (double) company / Math.max(1, decided);
     if (decided > 0 && (tripNanos < wayNanos || (isCrowded && beside < FEW_CALLS))) {
-      wayNanos += SMOOTHING * (Math.min(tripNanos, 2.0 * timeoutNanos) - wayNanos);
+      wayNanos += LEARNING * (Math.min(tripNanos, 2.0 * timeoutNanos) - wayNanos);
     } else if (isCrowded) {
       wayNanos *= FORGETTING;
     }
-    double aimNanos = Math.max(AIM * timeoutNanos, LEAST_AIM_PER_WAY * wayNanos);
+    boolean wayIsTooLong = wayNanos > HEARD * timeoutNanos;
+    double aimNanos =
+        Math.max(
+            AIM * timeoutNanos, (wayIsTooLong ? AIM_PER_LONG_WAY : LEAST_AIM_PER_WAY) * wayNanos);
     boolean isSlow = tripNanos > (isCrowded ? aimNanos : aimNanos * HEARD / AIM);
     if (timeoutNanos == 0) {
       calls = NONE;

@@ -107,6 +107,18 @@ class HttpIntakeTest {
     assertThat(light.decided).isEqualTo((CAPACITY - 1) * 1_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {90, 150})
+  void andOnlyForAMomentIfCoresAreShortForAnotherCause(int tripMs) {
+    coresAreShort = true;
+    Callers light = new Callers("hot", TIMEOUT_MS, 2);
+    run(500);
+    wayMs = tripMs;
+    settleAndRun();
+    assertThat(light.refused).isZero();
+    assertThat(intake.callsInATurn()).isZero();
+  }
+
   /** As on real servers, whose threads wait for a core about as long as they run. */
   @ParameterizedTest
   @ValueSource(ints = {20, 35, 50})
