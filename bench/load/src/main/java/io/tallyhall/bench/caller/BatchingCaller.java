@@ -31,7 +31,7 @@ public final class BatchingCaller implements Caller {
   private static final long MAX_DELAY_NANOS = 100_000_000;
 
   private static final long SWEEP_NANOS = 25_000_000;
-  private static final long SHORT_TIMEOUT_MS = 1_000;
+  static final long SHORT_TIMEOUT_MS = 1_000;
   private static final int ROUND_TRIPS_REMEMBERED = 8;
 
   private record Unsent(Attempt attempt, long sendBy) {}

@@ -210,7 +210,15 @@ public final class HttpCaller implements Caller {
       write(request);
     }
 
+    /** An impatient client's request is silent while it connects too. */
     boolean isGivenUp(long now) {
+      if (!opened) {
+        boolean isImpatient =
+            namedTimeoutMs > 0 && namedTimeoutMs < BatchingCaller.SHORT_TIMEOUT_MS;
+        return isImpatient
+            && now - askedNanos > TimeUnit.MILLISECONDS.toNanos(namedTimeoutMs)
+            && nodes.isSilent(address, askedNanos);
+      }
       return lastToTimeOut != null
           && lastToTimeOut.isOverdue(now)
           && nodes.isSilent(address, askedNanos);
@@ -218,6 +226,10 @@ public final class HttpCaller implements Caller {
 
     /** The request stays open, and late answers are dropped. */
     void giveUp() {
+      if (!opened) {
+        end();
+        return;
+      }
       lastToTimeOut = null;
       nodes.fellSilent(address, askedNanos);
       for (int index = 0; index < listeners.length; index++) {
