@@ -5,6 +5,7 @@ import io.tallyhall.cluster.load.LaneLoads;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.placement.Aftermath;
 import io.tallyhall.cluster.placement.BalancePlanner;
 import io.tallyhall.cluster.placement.Balancer;
 import io.tallyhall.cluster.placement.Crews;
@@ -52,7 +53,8 @@ final class PlacementServices {
       PlacementSettings settings,
       HandoffHook hook,
       ReplicationPolicy replicas,
-      LostTime lostTime) {
+      LostTime lostTime,
+      boolean restarted) {
     var site =
         new Site(
             base.timers,
@@ -81,7 +83,9 @@ final class PlacementServices {
     var offers = new Offers(site, parts);
     stepAside = new StepAside(site, offers, handover, lostTime);
     var moveExecutor = new MoveExecutor(site, failureDetector, handover, hook, replicas);
-    var relocations = new Relocations(site, offers, moveRequester, moveExecutor, splitter);
+    var aftermath = new Aftermath(site, restarted);
+    var relocations =
+        new Relocations(site, offers, moveRequester, moveExecutor, splitter, aftermath);
     var repairer =
         new Repairer(site, failureDetector, offers, moveRequester, relocations, replicas);
     var tolerance = new Tolerance(site, replicas.configured());
@@ -124,6 +128,7 @@ final class PlacementServices {
         new Placement(
             site,
             relocations,
+            aftermath,
             handover,
             settings,
             repairer,

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What a node carries, and what that costs it.
  *
  * @param led requests a second of the ranges that it leads
- * @param leading the work of leading those; see {@link Traffic}
+ * @param leading the work of leading those, and of a large cluster's directory; see {@link Traffic}
  * @param applied requests a second of all the ranges that it has a replica of
  * @param standby the work of the hot ranges that it follows, and must be ready to lead
  * @param open whether it takes more; not while it starts, drains, stops or lacks disk

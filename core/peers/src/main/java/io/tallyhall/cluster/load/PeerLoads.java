@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 
 /**
  * The few other nodes whose load this node knows: its peers, from their heartbeats, and the latest
@@ -136,6 +137,14 @@ public final class PeerLoads {
     int count = nearby.size() + 1;
     return new Mean(
         Math.max(overview.meanLed(), led / count), Math.max(overview.meanCost(), cost / count));
+  }
+
+  /** Of this node and the known ones, with what they must be ready to lead. */
+  double mostWork(Load own) {
+    return Stream.concat(Stream.of(own), all().values().stream().map(MemberLoad::load))
+        .mapToDouble(load -> load.cost() / load.price() + load.standby())
+        .max()
+        .orElseThrow();
   }
 
   int ownLanes() {

@@ -105,7 +105,7 @@ final class CrewKeeper {
     } else if (hasLasted(straySinceMillis, crew, strays.subList(0, 1), 0)
         && relocations.underWay() == 0) {
       strays.stream()
-          .filter(slice -> relocations.isHealthy(slice) && !relocations.isBusy(slice.group()))
+          .filter(slice -> relocations.mayCopy(slice) && !relocations.isBusy(slice.group()))
           .findFirst()
           .ifPresent(slice -> moveTowards(home, slice, next));
     }
@@ -165,7 +165,7 @@ final class CrewKeeper {
     boolean onlyRobbed = !crowded && own.isClearlyLessSteadyThan(better.load());
     if (hasLasted(unfitSinceMillis, crew, crew.slices(), onlyRobbed ? THEFT_MILLIS : 0)
         && crew.slices().stream().allMatch(slice -> home.voters().containsAll(slice.voters()))
-        && relocations.isHealthy(home)
+        && relocations.mayCopy(home)
         && !relocations.isBusy(home.group())) {
       Member taker = better.member();
       offers.make(

@@ -13,6 +13,7 @@ public final class Placement {
   private final PlacementSettings settings;
 
   private final Relocations relocations;
+  private final Aftermath aftermath;
   private final LeadershipTransfer handover;
 
   private final Repairer repairer;
@@ -29,6 +30,7 @@ public final class Placement {
   public Placement(
       Site site,
       Relocations relocations,
+      Aftermath aftermath,
       LeadershipTransfer handover,
       PlacementSettings settings,
       Repairer repairer,
@@ -40,6 +42,7 @@ public final class Placement {
       RangeMerger merger) {
     this.site = site;
     this.relocations = relocations;
+    this.aftermath = aftermath;
     this.handover = handover;
 
     this.settings = settings;
@@ -83,6 +86,7 @@ public final class Placement {
       return false;
     }
     lookedMillis = now;
+    aftermath.tick();
     site.meter().shiftFocus();
     boolean wanting = !stopping && repairer.tick(departure);
     if (!stopping) {

@@ -17,6 +17,7 @@ public final class Relocations {
   private final MoveRequester moveRequester;
   private final MoveExecutor moveExecutor;
   private final Splitter splitter;
+  private final Aftermath aftermath;
   private final Set<Long> reserved = new HashSet<>();
 
   public Relocations(
@@ -24,12 +25,14 @@ public final class Relocations {
       Offers offers,
       MoveRequester moveRequester,
       MoveExecutor moveExecutor,
-      Splitter splitter) {
+      Splitter splitter,
+      Aftermath aftermath) {
     this.site = site;
     this.offers = offers;
     this.moveRequester = moveRequester;
     this.moveExecutor = moveExecutor;
     this.splitter = splitter;
+    this.aftermath = aftermath;
   }
 
   /** Offers and moves that this node has started. */
@@ -61,6 +64,11 @@ public final class Relocations {
         && view.learners().isEmpty()
         && view.voters().size() % 2 == 1
         && view.voters().stream().allMatch(site.book()::isReachable);
+  }
+
+  /** Whether it may be copied now for the sake of load or price. */
+  boolean mayCopy(ReplicaView view) {
+    return isHealthy(view) && !aftermath.lasts();
   }
 
   /** The member's overlap with the group's voters, leaving one of them out. */

@@ -199,7 +199,7 @@ final class SliceDealer {
             ? Math.min(urge.most(), fullPart(crew, slices.getFirst()))
             : urge.most();
     Optional<ReplicaView> copied =
-        slices.stream().filter(it -> need != Need.NONE && relocations.isHealthy(it)).findFirst();
+        slices.stream().filter(it -> need != Need.NONE && relocations.mayCopy(it)).findFirst();
     Optional<Copy> copy =
         copied.flatMap(it -> takers.copyOf(it, need, part, urge.takesAnyMachine()));
     boolean mayCopy =
@@ -345,7 +345,7 @@ final class SliceDealer {
     Need need = crew.ordered() > 1 ? Need.ORDER : Need.CHOICE;
     Optional<Copy> copy =
         movable.stream()
-            .filter(slice -> !Crew.isHome(slice) && relocations.isHealthy(slice))
+            .filter(slice -> !Crew.isHome(slice) && relocations.mayCopy(slice))
             .findFirst()
             .filter(
                 slice ->

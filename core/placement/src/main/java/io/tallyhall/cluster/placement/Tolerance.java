@@ -40,6 +40,7 @@ public final class Tolerance {
 
   private final Site site;
   private final int voters;
+  private final LoadChanges changes = new LoadChanges();
   private Map<Long, Load> lastLoads = Map.of();
   private Load lastOwn = Load.NONE;
   private double meanCost;
@@ -51,10 +52,6 @@ public final class Tolerance {
   private int knownMembers;
   private long tickedMillis;
 
-  /** The mean rate of a node when that last changed by a share, and the time of that. */
-  private double steadyLed;
-
-  private long steadySinceMillis;
   private long handedOverMillis = Long.MIN_VALUE;
   private long copiedMillis = Long.MIN_VALUE;
 
@@ -74,10 +71,7 @@ public final class Tolerance {
     meanCost = Math.max(meanCost * decay, mean.cost());
     meanLed = Math.max(meanLed * decay, mean.led());
     tickedMillis = now;
-    if (Math.abs(meanLed - steadyLed) >= SHARE * steadyLed) {
-      steadyLed = meanLed;
-      steadySinceMillis = now;
-    }
+    changes.note(meanLed, now);
     watchForMoves(own);
     DoubleSummaryStatistics prices =
         lastLoads.values().stream().mapToDouble(Load::price).summaryStatistics();
@@ -102,14 +96,15 @@ public final class Tolerance {
 
   /**
    * What a giver leaves out of its figure. At rest that is all that could be noise, which steadies
-   * every rule at once. Some remains for copies, or one would set off its neighbours.
+   * every rule at once. Some remains for copies, or one would set off its neighbours. But a layout
+   * that the load has just leapt away from is not worth steadying.
    */
   double noise(boolean lead, boolean copying) {
     boolean atRest = isAtRest(copying);
     double ofCounts = atRest ? NOISE_AT_REST * Math.sqrt(mean(lead)) : 0;
-    int drifts = lastOwn.priced() ? (atRest ? 1 : 0) + (copying ? 1 : 0) : 0;
-    return ofCounts
-        + (lead ? drifts * Math.min(PRICE_NOISE, priceSpread) * mean(true) : storedSpread());
+    boolean mayDrift = lead && lastOwn.priced() && !changes.hasJustLeapt(site.nowMillis());
+    int drifts = mayDrift ? (atRest ? 1 : 0) + (copying ? 1 : 0) : 0;
+    return ofCounts + drifts * Math.min(PRICE_NOISE, priceSpread) * mean(true);
   }
 
   /** A gap that is this much wider than the tolerated one may still come from drifting prices. */
@@ -124,16 +119,18 @@ public final class Tolerance {
   long driftPatienceMillis(long wantedSinceMillis) {
     return drift() == 0 || site.meter().isOverloaded()
         ? 0
-        : Math.clamp(wantedSinceMillis - steadySinceMillis, 0, DRIFT_MILLIS);
+        : Math.clamp(wantedSinceMillis - changes.steadySinceMillis(), 0, DRIFT_MILLIS);
   }
 
-  /** How much more than others a set of quick machines rightly stores, since it leads more. */
+  /** How much more than others a set of quick machines may rightly store, since it leads more. */
   double storedSpread() {
     return lastOwn.priced() ? Math.min(PRICE_SPREAD, priceSpread) * mean(false) : 0;
   }
 
   boolean isAtRest(boolean copying) {
-    return (copying ? copiedMillis : handedOverMillis) <= site.nowMillis() - REST_AFTER_MILLIS;
+    long now = site.nowMillis();
+    return !changes.hasJustLeapt(now)
+        && (copying ? copiedMillis : handedOverMillis) <= now - REST_AFTER_MILLIS;
   }
 
   private void watchForMoves(Load own) {
