@@ -79,7 +79,7 @@ final class PlacementServices {
             base.finder,
             replicas.configured());
     var splitter = new Splitter(site, base.settings, hook);
-    var parts = new Parts(site);
+    var parts = new Parts(site, base.settings);
     var offers = new Offers(site, parts);
     stepAside = new StepAside(site, offers, handover, lostTime);
     var moveExecutor = new MoveExecutor(site, failureDetector, handover, hook, replicas);

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A hot workspace among nodes that are nearly full. With {@code -Dnodes=200 -Dseeds=100} it gives
@@ -168,25 +167,27 @@ class FullFleetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 6", "24, 16"})
+  @CsvSource({"12, 6", "12, 10", "12, 11", "24, 16"})
   void aTakerThatTurnsSlowLosesItsSlice(int nodes, int servers) {
     BusyFleet fleet = new BusyFleet(nodes, 1).rampUp().spread(32, servers).run(15);
-    List<TestNode> crew = hotNodes(fleet);
-    TestNode taker =
-        fleet.cluster.nodes.stream()
-            .filter(node -> !crew.contains(node) && leadsASlice(fleet, node))
-            .findFirst()
-            .orElseThrow();
+    TestNode taker = aTaker(fleet);
 
     fleet.capacity(taker).slowness = 1.7;
 
     assertThat(leadsASlice(fleet.run(15), taker)).as("it still leads a slice").isFalse();
   }
 
-  @Test
-  @ExpectedToFail("It still leads two slices after 15 s")
-  void soDoesItWhereNearlyEveryServerHasOne() {
-    aTakerThatTurnsSlowLosesItsSlice(12, 10);
+  /** Its followers are full too, and refuse slices for a while. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, 4})
+  void theOverloadThatSuchATakerLeavesEnds(long seed) {
+    BusyFleet fleet = new BusyFleet(12, seed).rampUp().spread(32, 11).run(15);
+    fleet.capacity(aTaker(fleet)).slowness = 1.7;
+
+    fleet.run(40);
+
+    assertThat(fleet.worstMillis(65)).isLessThan(300);
+    assertThat(fleet.hotLeaders()).isGreaterThanOrEqualTo(11);
   }
 
   @Test
@@ -211,6 +212,14 @@ class FullFleetTest {
     int settled = fleet.copies;
 
     assertThat(fleet.run(180).copies - settled).as("a tenth a minute for each node").isLessThan(8);
+  }
+
+  private static TestNode aTaker(BusyFleet fleet) {
+    List<TestNode> crew = hotNodes(fleet);
+    return fleet.cluster.nodes.stream()
+        .filter(node -> !crew.contains(node) && leadsASlice(fleet, node))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static boolean leadsASlice(BusyFleet fleet, TestNode node) {

@@ -38,6 +38,11 @@ record Fitness(double usualPrice) {
     return node.price() > DEARER * usualPrice;
   }
 
+  /** Whether a slice would do better there, by more than a drift of either price. */
+  boolean isFitToRelieve(Load node, Load giver) {
+    return isQuick(node) || (!isPoor(node) && !isDear(node) && isDearer(giver, node));
+  }
+
   /** The quicker half of the machines are good enough. */
   boolean isFarDearer(Load node, Load other) {
     return node.price() >= usualPrice && node.price() > FAR_DEARER * other.price();

@@ -6,8 +6,10 @@ import io.tallyhall.cluster.load.Traffic;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,14 @@ public final class Offers {
   private static final long REPLICA_EXPECTED_MILLIS = 3_000;
   private static final long TIMEOUT_MILLIS = 300;
   private static final long REFUSAL_BACKOFF_MILLIS = 200;
+
+  /**
+   * A node may refuse slices for half a minute. Asking it in every tick would keep this node from
+   * offering anything else, and from offering that node other ranges.
+   */
+  private static final long SLICE_BACKOFF_MILLIS = 1_000;
+
+  private static final int SLICE_REFUSALS_BEFORE_BACKOFF = 3;
   private static final long FULL_BACKOFF_MILLIS = 5_000;
 
   /** A node that has just started or recovered has cold code and no callers, and so less room. */
@@ -44,6 +54,8 @@ public final class Offers {
   private final Parts parts;
 
   private final Set<Long> refusers = new HashSet<>();
+  private final Map<Long, Integer> slicesRefusedInARow = new HashMap<>();
+  private final Set<Long> sliceRefusers = new HashSet<>();
   private final Set<Long> full = new HashSet<>();
   private final Set<Long> offered = new HashSet<>();
   private final List<Consumer<Offer>> listeners = new ArrayList<>();
@@ -106,6 +118,10 @@ public final class Offers {
     return refusers.contains(node);
   }
 
+  boolean refusesSlices(long node) {
+    return sliceRefusers.contains(node) || hasJustRefused(node);
+  }
+
   /** A replica has arrived there, so that node has a place for the next. */
   void noteArrivalAt(long node) {
     refusers.remove(node);
@@ -154,6 +170,9 @@ public final class Offers {
               if (answer != null && answer.standing() != null && offer.terms() != null) {
                 parts.hear(taker, offer.terms().home(), answer.standing());
               }
+              if (offer.terms() != null) {
+                noteAnswerOnASlice(taker, answer != null && answer.accepted());
+              }
               if ((answer == null || answer.full()) && full.add(taker)) {
                 site.timers().after(FULL_BACKOFF_MILLIS, () -> full.remove(taker));
               }
@@ -164,6 +183,15 @@ public final class Offers {
                 refused.run();
               }
             });
+  }
+
+  private void noteAnswerOnASlice(long taker, boolean accepted) {
+    if (accepted) {
+      slicesRefusedInARow.remove(taker);
+    } else if (slicesRefusedInARow.merge(taker, 1, Integer::sum) >= SLICE_REFUSALS_BEFORE_BACKOFF
+        && sliceRefusers.add(taker)) {
+      site.timers().after(SLICE_BACKOFF_MILLIS, () -> sliceRefusers.remove(taker));
+    }
   }
 
   private boolean hasSpace(long giver, Offer offer) {

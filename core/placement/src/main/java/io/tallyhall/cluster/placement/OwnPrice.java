@@ -34,12 +34,17 @@ final class OwnPrice {
     }
   }
 
-  boolean hasJustRisen() {
-    return roseMillis > site.nowMillis() - SELF_MADE_MILLIS;
-  }
-
-  /** For how long it has been known to be dear; negative if it is not. */
-  long dearMillis() {
-    return site.nowMillis() - cheapMillis - DEAR_MILLIS;
+  /**
+   * For how long its price has been a reason to give up that workspace; negative if it is none. The
+   * one leader of an unsplit range should be the best of its replicas, even if it is not dear.
+   */
+  long dearMillis(Crew crew) {
+    long now = site.nowMillis();
+    if (!crew.isUnsplit()) {
+      return now - cheapMillis - DEAR_MILLIS;
+    }
+    boolean mayBeSelfMade =
+        roseMillis > now - SELF_MADE_MILLIS && !Fitness.at(site).isPoor(site.meter().actual());
+    return mayBeSelfMade ? -1 : 0;
   }
 }

@@ -3,6 +3,7 @@ package io.tallyhall.cluster.placement;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.replication.ReplicaView;
 import java.util.HashMap;
 import java.util.List;
@@ -48,13 +49,15 @@ public final class Parts {
   private static final long RECOVERY_MILLIS = 30_000;
 
   private final Site site;
+  private final SharedSettingsCache sharedSettings;
   private final Map<Long, Promise> promises = new HashMap<>();
   private final Map<Holder, Heard> heard = new HashMap<>();
   private long swampedMillis = Long.MIN_VALUE;
   private boolean tooDear;
 
-  public Parts(Site site) {
+  public Parts(Site site, SharedSettingsCache sharedSettings) {
     this.site = site;
+    this.sharedSettings = sharedSettings;
   }
 
   /** This node's replicas of that workspace's own ranges, in key order. */
@@ -118,9 +121,21 @@ public final class Parts {
     tooDear = dear;
   }
 
+  /** Whether the servers that an operator has asked for can be had without this one or its like. */
+  boolean maySpareDearNodes(Position home) {
+    Fitness fitness = Fitness.at(site);
+    long otherUnfit =
+        site.peerLoads().all().values().stream()
+            .filter(node -> !node.load().canLead() || fitness.isDear(node.load()))
+            .map(node -> node.member().name())
+            .distinct()
+            .count();
+    return site.peerLoads().overview().members() - 1 - otherUnfit >= sharedSettings.serversOf(home);
+  }
+
   boolean admits(Terms terms, boolean urgent) {
     return swampedMillis < site.nowMillis() - RECOVERY_MILLIS
-        && (urgent || !tooDear)
+        && (urgent || !tooDear || !maySpareDearNodes(terms.home()))
         && standing(terms.home()).width() + terms.width() <= terms.most();
   }
 

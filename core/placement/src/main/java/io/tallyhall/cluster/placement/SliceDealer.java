@@ -156,10 +156,8 @@ final class SliceDealer {
     double own = takers.ownWidth();
     boolean swamped = isSwampedBy(crew, own);
     waiting.remove(crew.home());
-    if (leaveToAQuickerFollower(crew, takers, movable, next)) {
-      return false;
-    } else if (leaveToAQuickMachine(crew, takers, movable)) {
-      return true;
+    if (leaveForItsPrice(crew, takers, movable)) {
+      return crew.isWide();
     } else if (crew.isUnsplit() || (own <= crew.mostWidth() && !swamped)) {
       dueMillis.remove(crew.home());
       return false;
@@ -295,57 +293,25 @@ final class SliceDealer {
     return cut;
   }
 
-  /** This is the one way in which a hot range changes its leader whole, short of a fault. */
-  private boolean leaveToAQuickerFollower(
-      Crew crew, SliceTakers takers, List<ReplicaView> movable, Runnable then) {
-    if (crew.isWide() || crew.ordered() > 1 || offers.count() > 0) {
-      return false;
-    }
-    Fitness fitness = Fitness.at(site);
-    Load own = site.meter().actual();
-    boolean mayBeSelfMade = !fitness.isPoor(own) && ownPrice.hasJustRisen();
-    if (mayBeSelfMade || !(crew.isUnsplit() || fitness.isDear(own))) {
-      return false;
-    }
-    return handOver(
-        crew,
-        takers,
-        movable,
-        ANY_PART,
-        (_, node) -> fitness.isFarDearer(own, node.load()) ? own.fullness() : SliceTakers.NO_ROOM,
-        then);
-  }
-
   /**
-   * Any one leader of a spread workspace has enough of its calls to be its tail. So a dear machine
-   * gives up a slice in each tick.
+   * Any one leader of a hot workspace has enough of its calls to be its tail. So a dear machine
+   * gives up a slice in each tick. This is the one way in which a hot range changes its leader
+   * whole, short of a fault.
    */
-  private boolean leaveToAQuickMachine(Crew crew, SliceTakers takers, List<ReplicaView> movable) {
-    long dearMillis = ownPrice.dearMillis();
-    if (!crew.isWide()
-        || !crew.isWarm()
-        || dearMillis < 0
-        || offers.count() > 0
-        || movable.isEmpty()) {
+  private boolean leaveForItsPrice(Crew crew, SliceTakers takers, List<ReplicaView> movable) {
+    long dearMillis = ownPrice.dearMillis(crew);
+    if (!crew.isWarm() || dearMillis < 0 || offers.count() > 0 || movable.isEmpty()) {
       return false;
     }
-    Fitness fitness = Fitness.at(site);
-    double most = crew.ordered() > 1 ? 1.0 / crew.ordered() + Crew.ROUNDING : ANY_PART;
-    // Balancing keeps all equally full, so no slice could leave if its own work counted.
-    ToDoubleBiFunction<Offer, MemberLoad> room =
-        (offer, node) ->
-            fitness.isQuick(node.load())
-                ? Math.max(offer.giver().fullness(), tolerance.ceiling(true))
-                    + node.load().price() * offer.traffic().leading()
-                : SliceTakers.NO_ROOM;
-    Runnable left = () -> parts.setTooDear(crew.ordered() <= 1);
-    if (handOver(crew, takers, movable, most, room, left)) {
+    double most = partOfASuccessor(crew, movable.getFirst());
+    Runnable left = () -> parts.setTooDear(!crew.isUnsplit());
+    if (handOver(crew, takers, movable, most, (it, to) -> roomOfASuccessor(crew, it, to), left)) {
       return true;
     }
     Need need = crew.ordered() > 1 ? Need.ORDER : Need.CHOICE;
     Optional<Copy> copy =
         movable.stream()
-            .filter(slice -> !Crew.isHome(slice) && relocations.mayCopy(slice))
+            .filter(slice -> crew.isWide() && !Crew.isHome(slice) && relocations.mayCopy(slice))
             .findFirst()
             .filter(
                 slice ->
@@ -354,6 +320,30 @@ final class SliceDealer {
             .flatMap(slice -> takers.copyOf(slice, need, most, false));
     copy.ifPresent(it -> begin(it, left));
     return copy.isPresent();
+  }
+
+  /** Slices are whole, so the servers that an operator has asked for may need one more each. */
+  private double partOfASuccessor(Crew crew, ReplicaView slice) {
+    if (crew.ordered() <= 1) {
+      return ANY_PART;
+    }
+    boolean mayRoundUp = crew.isWide() && parts.maySpareDearNodes(crew.home());
+    return 1.0 / crew.ordered()
+        + (mayRoundUp ? Crew.widthOf(slice) - Crew.ROUNDING : Crew.ROUNDING);
+  }
+
+  private double roomOfASuccessor(Crew crew, Offer offer, MemberLoad follower) {
+    Fitness fitness = Fitness.at(site);
+    Load own = offer.giver();
+    Load load = follower.load();
+    if (crew.isUnsplit()) {
+      return fitness.isFarDearer(own, load) ? own.fullness() : SliceTakers.NO_ROOM;
+    }
+    // Balancing keeps all equally full, so no slice could leave if its own work counted.
+    return fitness.isFitToRelieve(load, own)
+        ? Math.max(own.fullness(), tolerance.ceiling(true))
+            + load.price() * offer.traffic().leading()
+        : SliceTakers.NO_ROOM;
   }
 
   /** {@code room} gives the highest {@link Offer#after} at which a follower may take a slice. */
@@ -372,8 +362,7 @@ final class SliceDealer {
           takers
               .followers(slice, most)
               .filter(node -> site.host().hasCaughtUp(group, node.member().id()))
-              .filter(
-                  node -> offer.suits(node.load()) && !offers.hasJustRefused(node.member().id()))
+              .filter(node -> offer.suits(node.load()) && !offers.refusesSlices(node.member().id()))
               .filter(node -> offer.after(node.load()) <= room.applyAsDouble(offer, node))
               .findFirst();
       if (taker.isPresent()) {

@@ -133,13 +133,14 @@ final class SliceTakers {
         node -> need != Need.CHOICE && parts.followsATaker(node.member().id(), crew.home());
     boolean hasOutgrownItsSet = crew.hasOutgrownItsSet();
     return offers.takers().stream()
+        .filter(node -> !offers.refusesSlices(node.member().id()))
         .filter(node -> offer.suits(node.load()) && !offers.seemsFull(node.member().id()))
         .filter(node -> widthWith(slice, node) <= most)
         .filter(node -> offer.after(node.load()) <= room.applyAsDouble(node))
         .filter(node -> need != Need.CHOICE || hasRoom.test(node))
         .filter(node -> isInThisLane(node) || (need == Need.LOAD && !node.load().spare()))
         .filter(node -> lastResort || !fitness.isClearlyWorse(node.load(), own))
-        .filter(node -> lastResort || hasOutgrownItsSet || fitness.isQuick(node.load()))
+        .filter(node -> lastResort || hasOutgrownItsSet || fitness.isFitToRelieve(node.load(), own))
         .filter(node -> relocations.placeFor(node.member(), slice) != Peers.NOBODY)
         .min(
             Comparator.comparing(fits.negate()::test)
