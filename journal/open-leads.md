@@ -22,7 +22,6 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 - `status` can advise a `vouch` that is then refused, because it would undo a split.
 - On one machine, the worst second of `hot-split.json` was longer than 0.8.0's in five pairs of six. ([runs](cold-load.md#results))
 - By reading, a poor member of a crew that was split with no `servers` gives up its slices but is not replaced, and a crew in a later lane finds no successor while the other servers' lanes of that number are spare.
-- By reading, a `--servers` that needs every node may stay unmet while one is too dear, and on starved nodes one stuck copy may slow all others of a repair to one every 5 s.
 - By reading, two folders from before an `adopt` that hear each other may still admit a new node.
 - A poll of the replicas waits for a full node's long pace like any call, which may lengthen the tail of reserves there.
 - Placement misses the bounds of two of its tests narrowly in some runs. ([story](bugs/split-into-one-keeps-servers.md))

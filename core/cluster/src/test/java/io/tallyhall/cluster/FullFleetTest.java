@@ -151,6 +151,16 @@ class FullFleetTest {
   }
 
   @Test
+  void evenWithOneThatHasGivenUpItsSlices() {
+    BusyFleet fleet = new BusyFleet(3, 1);
+    fleet.cluster.nodes.forEach(node -> fleet.capacity(node).slowness = 0.4);
+    fleet.rampUp().split(32).run(10).capacity(fleet.cluster.node("n2")).slowness = 0.9;
+    assertThat(fleet.run(10).hotLeaders()).isEqualTo(2);
+
+    assertThat(fleet.spread(32, 3).run(10).hotLeaders()).isEqualTo(3);
+  }
+
+  @Test
   void anEmptiedSlowMachineIsGivenNoSlice() {
     BusyFleet fleet = new BusyFleet(24, 1);
     List<TestNode> hot = hotNodes(fleet);

@@ -66,16 +66,7 @@ class RepairTest {
 
   @Test
   void aNodeThatIsShortOfTimeMakesOneCopyAtATime() {
-    cluster.demand.setSkewed(2_000, 24_000);
-    CoreTimes robbed =
-        new CoreTimes() {
-          @Override
-          public long stolen() {
-            return cluster.nanos() / 4;
-          }
-        };
-    cluster.nodes.forEach(node -> node.cluster.resources().watch(robbed));
-    cluster.run(10_000);
+    robEveryNode();
 
     zoneOfTheDirectorysLeader().getFirst().unplug();
 
@@ -89,6 +80,48 @@ class RepairTest {
               .doesNotHaveDuplicates();
           return cluster.isWhole(3);
         });
+  }
+
+  @Test
+  void aCopyThatIsStuckThereHoldsUpTheOthersOnlyOnce() {
+    robEveryNode();
+    TestNode doomed = zoneOfTheDirectorysLeader().getFirst();
+    long dead = doomed.id();
+    doomed.unplug();
+    cluster.run(20_000);
+    cluster.await("a copy", 30_000, () -> !copiesInPlaceOf(dead).isEmpty());
+
+    RangeDescriptor stuck = copiesInPlaceOf(dead).getFirst();
+    cluster.nodes.stream()
+        .filter(node -> node.isUp() && stuck.learners().contains(node.id()))
+        .forEach(node -> node.syncDelayNanos = 60_000_000_000L);
+
+    cluster.await(
+        "its leader's other repairs",
+        10_000,
+        () ->
+            cluster.groups().stream()
+                .filter(range -> range.leader() == stuck.leader() && range.learners().isEmpty())
+                .noneMatch(range -> range.voters().contains(dead)));
+  }
+
+  private List<RangeDescriptor> copiesInPlaceOf(long dead) {
+    return cluster.groups().stream()
+        .filter(range -> range.voters().contains(dead) && !range.learners().isEmpty())
+        .toList();
+  }
+
+  private void robEveryNode() {
+    cluster.demand.setSkewed(2_000, 24_000);
+    CoreTimes robbed =
+        new CoreTimes() {
+          @Override
+          public long stolen() {
+            return cluster.nanos() / 4;
+          }
+        };
+    cluster.nodes.forEach(node -> node.cluster.resources().watch(robbed));
+    cluster.run(10_000);
   }
 
   private List<TestNode> zoneOfTheDirectorysLeader() {
