@@ -125,6 +125,16 @@ tests:
         eval_time: 25m
         exp_samples: []
       - {expr: *refusing, eval_time: 35m, exp_samples: [{labels: '{}', value: 1}]}
+  - name: redirects are told of only if they last
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_attempts_total{status="allowed"}', values: 0+1000x90}
+      - {series: 'tallyhall_attempts_total{status="moving"}', values: 0+300x20 6000x20 6000+20x50}
+    promql_expr_test:
+      - expr: &redirecting count(max_over_time(ALERTS{alertstate="firing",alertname="TallyhallRedirecting"}[1h]))
+        eval_time: 60m
+        exp_samples: []
+      - {expr: *redirecting, eval_time: 80m, exp_samples: [{labels: '{}', value: 1}]}
   - name: only a disk that goes on filling pages, or one that is nearly full
     interval: 1m
     input_series:

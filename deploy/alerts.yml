@@ -48,7 +48,15 @@ groups:
           / sum(rate(tallyhall_attempts_total[2m])) > 0.5
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "Over 1% of attempts get no decision."}
+        annotations: {summary: "Over 1% of attempts are busy or unknown, or over half are redirected."}
+      # Callers learn a new leader at once, so this many means that some cannot reach it or never keep a route.
+      - alert: TallyhallRedirecting
+        expr: >
+          sum(rate(tallyhall_attempts_total{status="moving"}[2m]))
+          / sum(rate(tallyhall_attempts_total[2m])) > 0.01
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 1% of attempts have been redirected for half an hour. Check that callers reach every node."}
       # A request that reaches no leader makes no attempt.
       - alert: TallyhallHttpFailing
         expr: >

@@ -55,6 +55,8 @@ class CommandLineDatesTest {
 
     run("limits set noon calls 1 --period month --anchor 2026-01-01T12:00:00Z").ok();
     assertThat(run("workspace set noon --suspended --from " + from).code()).isEqualTo(2);
+    run("limits set brief calls 1 --period minute --anchor 2026-01-01T12:00:30Z").ok();
+    run("workspace set brief --suspended --from " + from).ok();
   }
 
   @Test

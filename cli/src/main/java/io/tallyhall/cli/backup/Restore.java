@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -344,6 +345,15 @@ public final class Restore {
         && requireNonNull(target.self()).foundedForRestore()) {
       throw new IllegalArgumentException(
           "nothing was restored, because this cluster would send real alerts to %s. Run it again with --with-webhook if it replaces the old cluster, or with --without-webhook for a rehearsal"
+              .formatted(webhook));
+    }
+    Webhook present = Webhook.in(target.settings());
+    if (webhook != null
+        && present != null
+        && present.url().equals(webhook.url())
+        && Objects.equals(options.keepsWebhook(), false)) {
+      throw new IllegalArgumentException(
+          "nothing was changed, because this cluster already has the webhook and would send real alerts to %s. Run it again with --with-webhook, or rehearse on an empty cluster"
               .formatted(webhook));
     }
   }

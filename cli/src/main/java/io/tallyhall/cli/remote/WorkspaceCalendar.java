@@ -55,7 +55,7 @@ final class WorkspaceCalendar {
   /** A change at midnight would cut short a period that ends later in that day. */
   void requireDaysToStartPeriods(String option) {
     for (JsonNode limit : withPeriods()) {
-      if (limit.hasNonNull("anchor")) {
+      if (limit.hasNonNull("anchor") && lastsADayOrMore(limit)) {
         LocalTime start =
             OffsetDateTime.parse(limit.path("anchor").asText())
                 .atZoneSameInstant(zoneOf(limit))
@@ -67,6 +67,17 @@ final class WorkspaceCalendar {
         }
       }
     }
+  }
+
+  private static boolean lastsADayOrMore(JsonNode limit) {
+    long perDay =
+        switch (LimitRow.parsePeriod(limit.path("period").asText())) {
+          case SECOND -> 86_400;
+          case MINUTE -> 1_440;
+          case HOUR -> 24;
+          default -> 1;
+        };
+    return limit.path("every").asLong(1) >= perDay;
   }
 
   private List<JsonNode> withPeriods() {

@@ -82,6 +82,26 @@ class RestoreTargetTest {
   }
 
   @Test
+  void anOutageDoesNotHideThatTheRestoreIsUnfinished() throws IOException {
+    MemoryAccess copy = rig.newCluster(0);
+    copy.onCall =
+        (_, request) -> {
+          if (request instanceof BackupRequest.Mark(_, RestoreMark step)
+              && step == RestoreMark.FINISHED) {
+            throw new MemoryAccess.Interrupted();
+          }
+        };
+    assertThatThrownBy(() -> rig.restore(copy, billing(List.of())))
+        .isInstanceOf(MemoryAccess.Interrupted.class);
+
+    copy.names.subList(1, 3).forEach(copy::cutPower);
+
+    copy.await("the outage", () -> stateOf(copy).equals("unavailable"));
+    assertThat(((AdminReply.Health) copy.admin(new AdminRequest.ReadStatus())).risks())
+        .anyMatch(risk -> risk.contains(RestoreMark.UNFINISHED));
+  }
+
+  @Test
   void aClusterThatWasUsedBeforeAnyRangeWasClosedIsReadyAgainOnceItIsRefused() throws IOException {
     MemoryAccess copy = rig.newCluster(0);
     copy.onCall =

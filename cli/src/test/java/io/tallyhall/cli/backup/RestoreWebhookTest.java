@@ -1,6 +1,7 @@
 package io.tallyhall.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
@@ -51,8 +52,20 @@ class RestoreWebhookTest {
     assertThat(said).anyMatch(line -> line.contains("sends no alerts"));
   }
 
-  private MemoryAccess restore(@Nullable Boolean keepsWebhook) throws IOException {
+  @Test
+  void aRehearsalIsRefusedOnceAnEarlierRunHasBroughtTheWebhook() throws IOException {
     MemoryAccess copy = rig.newCluster(60_000);
+    copy.admin(new AdminRequest.PutSetting(Webhook.SETTING, WEBHOOK.settingValue()));
+
+    assertThatThrownBy(() -> restore(copy, false)).hasMessageContaining("already has the webhook");
+  }
+
+  private MemoryAccess restore(@Nullable Boolean keepsWebhook) throws IOException {
+    return restore(rig.newCluster(60_000), keepsWebhook);
+  }
+
+  private MemoryAccess restore(MemoryAccess copy, @Nullable Boolean keepsWebhook)
+      throws IOException {
     var options =
         new Restore.Options(
             List.of(),

@@ -1,6 +1,7 @@
 package io.tallyhall.cluster.admin;
 
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.replication.Groups;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -122,12 +123,23 @@ public sealed interface AdminReply {
     public Health withoutRoom(List<FullNode> full, int unavailableRanges, List<Wait> unavailable) {
       boolean degraded = !full.isEmpty() || state.equals("degraded");
       String newState = stateOf(unavailableRanges == ranges, !unavailable.isEmpty(), degraded);
-      return with(newState, stale, partial, unavailableRanges, unavailable, full);
+      return with(newState, stale, partial, unavailableRanges, unavailable, full, risks);
     }
 
     /** While a restore is unfinished. A range that waits is the graver news, and stays. */
     public Health restoring() {
-      return with(unavailable.isEmpty() ? "restoring" : state, stale, partial, unavailable);
+      if (unavailable.isEmpty()) {
+        return with("restoring", stale, partial, unavailable);
+      }
+      String risk = RestoreMark.UNFINISHED + "; once no range waits, run it again if it has ended";
+      return with(
+          state,
+          stale,
+          partial,
+          unavailableRanges,
+          unavailable,
+          full,
+          Stream.concat(risks.stream(), Stream.of(risk)).toList());
     }
 
     /** Founders and ranges are counted only once they report, so any number may be missing. */
@@ -157,7 +169,7 @@ public sealed interface AdminReply {
     }
 
     private Health with(String state, boolean stale, boolean partial, List<Wait> unavailable) {
-      return with(state, stale, partial, unavailableRanges, unavailable, full);
+      return with(state, stale, partial, unavailableRanges, unavailable, full, risks);
     }
 
     private Health with(
@@ -166,7 +178,8 @@ public sealed interface AdminReply {
         boolean partial,
         int unavailableRanges,
         List<Wait> unavailable,
-        List<FullNode> full) {
+        List<FullNode> full,
+        List<String> risks) {
       return new Health(
           state,
           stale,
