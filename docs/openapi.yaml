@@ -1711,6 +1711,7 @@ components:
         suspended: { type: boolean }
         from: { $ref: "#/components/schemas/Instant" }
         if_version: { $ref: "#/components/schemas/Amount" }
+        if_limits: { type: object, maxProperties: 64, additionalProperties: { $ref: "#/components/schemas/Amount" } }
     PendingChange:
       type: object
       additionalProperties: false

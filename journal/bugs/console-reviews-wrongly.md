@@ -17,6 +17,6 @@
 
 **Cost.** Two more reads for a change of plan.
 
-**Left.** A resize in the moment between that last read and the PUT is still overwritten, since a workspace's version does not rise with its limits'. The lists of holds and grants stop at 100 rows, and credit on a removed limit is not listed. The tallest bar is rounded past 2^53, long remarks push buttons off a narrow screen, and a ranking forgets its meter on a reload.
+**Left.** The rest was [fixed later](console-overwrites-a-racing-resize.md), except that credit on a removed limit is not listed.
 
 **Tests.** `testing/console/plan-review.test.js`.

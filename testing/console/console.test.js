@@ -371,7 +371,7 @@ test("puts the hold that blocks the budget first among 1,200, and finds any othe
     await api("POST", "batch", { requests });
   }
   await open("workspace?workspace=stuck");
-  await see("The first 100 of 1,201.");
+  await see("1 to 100 of 1,201");
   const rows = page.locator("table", { hasText: "Of a limit" }).locator("tbody tr");
   assert.match(await rows.first().innerText(), /^blocker\s+98,000 tokens\s+98%/);
   await screenshot("holds");
@@ -385,7 +385,7 @@ test("counts every allotment of 32 ranges and 9 limits", async () => {
   }
   await api("POST", "admin/split", { workspace: "many", ways: 32, pin: true });
   await open("workspace?workspace=many");
-  await see("The first 100 of 288.");
+  await see("1 to 100 of 288");
   await page.getByLabel("Filter by range or limit").fill("limit8");
   assert.equal(await page.locator("table").last().locator("tbody tr").count(), 32);
 });
@@ -460,7 +460,7 @@ test("stays small with 3,000 nodes and 30,000 ranges", async () => {
   );
 
   await open("nodes");
-  await see("The first 100 of 3,000.");
+  await see("1 to 100 of 3,000");
   assert.match(await page.locator("tbody tr").first().innerText(), /n2500\s+down/);
   await page.getByRole("searchbox").fill("n2999");
   assert.equal(await page.locator("tbody tr").count(), 1);

@@ -16,14 +16,6 @@ const grant = (workspace, key) =>
 const isStillMissing = async (text) =>
   assert.ok(!(await shown()).includes(text), `“${text}” is shown now`);
 
-test("expected to fail: a grant after the first 100 can be taken back", async () => {
-  await putLimit("many");
-  for (let i = 0; i <= 100; i++) await grant("many", `top-up-${i}`);
-  await open("workspace?workspace=many");
-  await see("top-up-99");
-  await isStillMissing("top-up-100");
-});
-
 test("expected to fail: credit on a limit that was removed is listed", async () => {
   await putLimit("removed");
   await api("PUT", "workspaces/removed/limits/seats", { limit: 1, period: "lifetime" });

@@ -55,6 +55,33 @@ test("refuses a change of plan if a limit was resized since its review", async (
   assert.equal((await api("GET", "workspaces/resized/limits/tokens")).limit, 900_000);
 });
 
+test("refuses it too if that resize comes just before its own request", async () => {
+  await put("raced", { plan: "lasting" });
+  await review("raced", "yearly");
+  await page.route("**/workspaces/raced", async (route) => {
+    if (route.request().method() === "PUT") {
+      await api("PUT", "workspaces/raced/limits/tokens", { limit: 900_000, period: "lifetime" });
+    }
+    await route.continue();
+  });
+  await press("Confirm");
+  await page.getByText(/Nothing was changed|is now on the plan/).waitFor();
+  assert.match(await shown(), /Somebody else has changed it/);
+  assert.equal((await api("GET", "workspaces/raced/limits/tokens")).limit, 900_000);
+});
+
+test("changes a plan although a node of 0.8.0 refuses that guard", async () => {
+  await put("upgrading", { plan: "lasting" });
+  await review("upgrading", "yearly");
+  await page.route("**/workspaces/upgrading", (route) =>
+    route.request().postData()?.includes("if_limits")
+      ? route.fulfill({ status: 400, json: { status: "invalid", message: "unknown field" } })
+      : route.continue(),
+  );
+  await press("Confirm");
+  await see("is now on the plan");
+});
+
 test("names a scheduled suspension, on the page and before it is cancelled", async () => {
   await put("leaving", { plan: "lasting" });
   await put("leaving", { plan: "yearly", suspended: true, from: "2099-01-01T00:00:00Z" });

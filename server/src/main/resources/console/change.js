@@ -2,7 +2,7 @@
 import { call, Undecided } from "./api.js";
 import { element, heading, note, verdict } from "./widgets.js";
 
-/** @typedef {{summary: string, effect: string, details?: string[], method: string, path: string, body?: any, isAsReviewed?: () => Promise<boolean>, done: (answer: any) => string}} Change */
+/** @typedef {{summary: string, effect: string, details?: string[], method: string, path: string, body?: any, guard?: object, isAsReviewed?: () => Promise<boolean>, done: (answer: any) => string}} Change */
 /** @typedef {{title: string, fields: Record<string, HTMLElement>, review: () => Change}} Draft */
 
 const IN_DOUBT =
@@ -135,21 +135,20 @@ async function open(prepare) {
 }
 
 /**
- * Every try has the same key, so the change is made at most once.
+ * Every try has the same key, so the change is made at most once. A node of 0.8.0 refuses the
+ * fields of `guard` as invalid, which changes nothing.
  * @param {Change} change
  */
-function sender({ method, path, body, isAsReviewed }) {
+function sender({ method, path, body, guard, isAsReviewed }) {
   const headers = method === "PUT" ? { "idempotency-key": newKey() } : undefined;
   let mayBeMade = false;
-  return async () => {
-    if (!mayBeMade && isAsReviewed && !(await isAsReviewed())) {
-      throw new Error(`Nothing was changed. ${OVERTAKEN}`);
-    }
-    const answer = await call(path, {
+  /** @param {object} [sent] */
+  const send = (sent) =>
+    call(path, {
       method,
-      body,
+      body: sent,
       headers,
-      tolerated: ["forbidden", "conflict", "mismatch"],
+      tolerated: ["forbidden", "conflict", "mismatch", "invalid"],
     }).catch((error) => {
       if (error instanceof Undecided) {
         mayBeMade = true;
@@ -157,6 +156,14 @@ function sender({ method, path, body, isAsReviewed }) {
       }
       return { ok: false, message: error.message };
     });
+  return async () => {
+    if (!mayBeMade && isAsReviewed && !(await isAsReviewed())) {
+      throw new Error(`Nothing was changed. ${OVERTAKEN}`);
+    }
+    let answer = await send(guard ? { ...body, ...guard } : body);
+    if (guard && answer.status === "invalid") {
+      answer = await send(body);
+    }
     if (answer.ok) {
       return answer;
     }

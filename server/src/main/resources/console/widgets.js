@@ -194,14 +194,15 @@ function isNumber(value) {
 /**
  * Buttons that lead through a long list, a table's worth at a time.
  * @param {() => void} redraw
+ * @param {string} [name] of its page in the address
  */
-export function pager(redraw) {
-  let page = Math.max(1, Number.parseInt(inAddress().get("page") ?? "", 10) || 1);
+export function pager(redraw, name = "page") {
+  let page = Math.max(1, Number.parseInt(inAddress().get(name) ?? "", 10) || 1);
   let shown = page;
   /** @param {number} wanted */
   const turnTo = (wanted) => {
     page = wanted;
-    keepInAddress("page", page > 1 ? String(page) : "");
+    keepInAddress(name, page > 1 ? String(page) : "");
   };
   const [previous, next] = [-1, 1].map((step) => {
     const onclick = () => {
@@ -233,7 +234,7 @@ export function pager(redraw) {
   };
 }
 
-function inAddress() {
+export function inAddress() {
   return new URLSearchParams(location.hash.split("?")[1]);
 }
 
@@ -264,6 +265,29 @@ export function remembered(name, field, changed) {
 }
 
 /**
+ * Rows, a page at a time.
+ * @template Row
+ * @param {(rows: Row[]) => Node} draw
+ * @param {string} name of the list in the address
+ */
+export function paged(draw, name) {
+  /** @type {Row[]} */
+  let all = [];
+  const results = element("div", {});
+  const redraw = () => patch(results, draw(pages.cut(all)));
+  const pages = pager(redraw, `${name}_page`);
+  return {
+    root: element("div", {}, results, pages.root),
+    reset: pages.reset,
+    /** @param {Row[]} rows */
+    show(rows) {
+      all = rows;
+      redraw();
+    },
+  };
+}
+
+/**
  * A search box above the rows that contain its text.
  * @template Row
  * @param {string} label
@@ -274,16 +298,19 @@ export function remembered(name, field, changed) {
 export function filtered(label, searched, draw, name = "filter") {
   /** @type {Row[]} */
   let all = [];
-  const results = element("div", {});
+  const results = paged(draw, name);
   const redraw = () =>
-    patch(results, draw(all.filter((row) => searched(row).join(" ").includes(box.value.trim()))));
+    results.show(all.filter((row) => searched(row).join(" ").includes(box.value.trim())));
   const box = remembered(
     name,
     element("input", { type: "search", placeholder: label, ariaLabel: label }),
-    redraw,
+    () => {
+      results.reset();
+      redraw();
+    },
   );
   return {
-    root: element("div", {}, box, results),
+    root: element("div", {}, box, results.root),
     /** @param {Row[]} rows */
     show(rows) {
       all = rows;

@@ -36,6 +36,9 @@ export function resizeButton(workspace, name) {
   });
 }
 
+/** @param {{name: string, version: number}} limit */
+const versionByName = ({ name, version }) => [name, version];
+
 /** @param {string} workspace */
 export function planButton(workspace) {
   const path = pathOf(workspace);
@@ -87,7 +90,8 @@ export function planButton(workspace) {
         method: "PUT",
         path,
         body: { plan: choice.value, if_version: settings.version },
-        // The request can name only the workspace's version, and not the plan's or a limit's.
+        guard: { if_limits: Object.fromEntries(limits.map(versionByName)) },
+        // The request cannot name the plan's version, nor its guard during an upgrade from 0.8.0.
         isAsReviewed: async () =>
           JSON.stringify((await call(`${path}/limits`)).limits) === JSON.stringify(limits) &&
           (!plans || isReviewed(chosenOf((await call("plans")).plans)?.version)),

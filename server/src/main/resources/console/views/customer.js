@@ -1,6 +1,6 @@
 /** The top of a workspace's page: its plan, limits and grants. */
 
-import { address, element, heading, instant, note, remark, table } from "../widgets.js";
+import { address, element, heading, instant, note, paged, remark, table } from "../widgets.js";
 import { grantButton, planButton, resizeButton, takeBackButton } from "./changes.js";
 import { grantsOf } from "./grants.js";
 import { describeLimit, takesGrants } from "./limit-terms.js";
@@ -76,29 +76,44 @@ export function warnings({ suspended, pending }) {
   return texts.map((text) => element("p", { className: "warning" }, text));
 }
 
-/**
- * @param {string} workspace
- * @param {Limit[]} limits
- */
-export async function grantList(workspace, limits) {
-  const { grants, expired } = await grantsOf(workspace, limits);
-  const live = table(grants, {
-    Grant: ({ key, name }) => remark(key, `on ${name}`),
-    Amount: (grant) => grant.amount,
-    Left: (grant) => grant.left,
-    Expires: (grant) => instant(grant.expires_at),
-    "": ({ name, key }) => (key === "rollover" ? "" : takeBackButton(workspace, name, key)),
-  });
-  const lapsed = table(expired, {
-    Credit: ({ key, name }) => remark(key, `on ${name}`),
-    Amount: (credit) => credit.amount,
-    Unspent: (credit) => credit.left,
-    Expired: (credit) => instant(credit.expires_at),
-  });
-  const gone =
-    "A grant leaves this list once it is spent or has expired, and its key can still be looked up.";
-  return [
-    ...(grants.length > 0 ? [heading("Grants and credit"), live, note(gone)] : []),
-    ...(expired.length > 0 ? [heading("Expired unspent"), lapsed] : []),
-  ];
+/** @param {string} workspace */
+export function grantList(workspace) {
+  /** @typedef {import("./grants.js").Grant} Grant */
+  const live = paged(
+    (/** @type {Grant[]} */ grants) =>
+      table(grants, {
+        Grant: ({ key, name }) => remark(key, `on ${name}`),
+        Amount: (grant) => grant.amount,
+        Left: (grant) => grant.left,
+        Expires: (grant) => instant(grant.expires_at),
+        "": ({ name, key }) => (key === "rollover" ? "" : takeBackButton(workspace, name, key)),
+      }),
+    "grants",
+  );
+  const lapsed = paged(
+    (/** @type {Grant[]} */ expired) =>
+      table(expired, {
+        Credit: ({ key, name }) => remark(key, `on ${name}`),
+        Amount: (credit) => credit.amount,
+        Unspent: (credit) => credit.left,
+        Expired: (credit) => instant(credit.expires_at),
+      }),
+    "expired",
+  );
+  const gone = note(
+    "A grant leaves this list once it is spent or has expired, and its key can still be looked up.",
+  );
+  const ofLive = element("div", { hidden: true }, heading("Grants and credit"), live.root, gone);
+  const ofLapsed = element("div", { hidden: true }, heading("Expired unspent"), lapsed.root);
+  return {
+    root: element("div", {}, ofLive, ofLapsed),
+    /** @param {Limit[]} limits */
+    async refresh(limits) {
+      const { grants, expired } = await grantsOf(workspace, limits);
+      live.show(grants);
+      lapsed.show(expired);
+      ofLive.hidden = grants.length === 0;
+      ofLapsed.hidden = expired.length === 0;
+    },
+  };
 }

@@ -17,7 +17,7 @@ import {
 } from "../widgets.js";
 
 /** @typedef {{start: string, labels: Record<string, string>, amounts: import("../api.js").Amounts}} Row */
-/** @typedef {{name: string, total: bigint, byStart: Map<number, number>}} Series */
+/** @typedef {{name: string, total: bigint, byStart: Map<number, bigint>}} Series */
 
 const DAYS = { lengthMs: 86_400_000, kept: 40 };
 const HOURS = { lengthMs: 3_600_000, kept: 48 };
@@ -152,9 +152,9 @@ function seriesOf(rows, meter, label) {
   const sum = (name, own) => {
     const series = { name, own, total: 0n, byStart: new Map() };
     for (const { start, amounts } of own) {
-      const [ms, amount] = [Date.parse(start), amountOf(amounts, meter)];
-      series.byStart.set(ms, (series.byStart.get(ms) ?? 0) + amount);
-      series.total += BigInt(amount);
+      const [ms, amount] = [Date.parse(start), BigInt(amountOf(amounts, meter))];
+      series.byStart.set(ms, (series.byStart.get(ms) ?? 0n) + amount);
+      series.total += amount;
     }
     return series;
   };
@@ -182,9 +182,9 @@ function seriesOf(rows, meter, label) {
  * @param {(ms: number) => string} named
  */
 function plot(meter, label, series, starts, named) {
-  const highest = Math.max(
-    ...starts.map((ms) => series.reduce((sum, each) => sum + (each.byStart.get(ms) ?? 0), 0)),
-  );
+  const highest = starts
+    .map((ms) => series.reduce((sum, each) => sum + (each.byStart.get(ms) ?? 0n), 0n))
+    .sort((a, b) => Number(b - a))[0];
   const svg = shape("svg", {
     viewBox: `0 0 ${starts.length} 100`,
     preserveAspectRatio: "none",
@@ -194,9 +194,9 @@ function plot(meter, label, series, starts, named) {
   for (const [x, ms] of starts.entries()) {
     let top = 100;
     for (const [i, { name, byStart }] of series.entries()) {
-      const amount = byStart.get(ms) ?? 0;
+      const amount = byStart.get(ms) ?? 0n;
       if (amount > 0) {
-        const height = (100 * amount) / highest;
+        const height = (100 * Number(amount)) / Number(highest);
         top -= height;
         const bar = svg.appendChild(
           shape("rect", { x: x + 0.08, y: top, width: 0.84, height, fill: COLOURS[i] }),

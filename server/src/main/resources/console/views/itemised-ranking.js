@@ -1,7 +1,18 @@
 /** Ranks the subjects or members that no limit counts, by summing the workspace's line items. */
 import { amountsOfFeed } from "../feed.js";
 import { patch } from "../patch.js";
-import { address, count, element, heading, instant, note, pager, table } from "../widgets.js";
+import {
+  address,
+  count,
+  element,
+  heading,
+  inAddress,
+  instant,
+  note,
+  pager,
+  remembered,
+  table,
+} from "../widgets.js";
 
 /**
  * @param {string} workspace
@@ -15,7 +26,7 @@ export function itemisedRanking(workspace, subject) {
     subject && row.subject !== subject ? undefined : (row[level] ?? ""),
   );
   const above = element("div", {});
-  const meter = element("select", { ariaLabel: "Meter", oninput: draw });
+  const meter = remembered("meter", element("select", { ariaLabel: "Meter" }), draw);
   const list = element("div", {});
   const pages = pager(draw);
   const choice = element("div", { className: "buttons choice" }, meter);
@@ -51,6 +62,10 @@ export function itemisedRanking(workspace, subject) {
     );
     const meters = [...feed.sums.keys()];
     patch(meter, ...meters.map((name) => element("option", { value: name }, `By ${name}`)));
+    const wanted = inAddress().get("meter");
+    if (wanted && meters.includes(wanted)) {
+      meter.value = wanted;
+    }
     choice.hidden = meters.length === 0;
     draw();
   }

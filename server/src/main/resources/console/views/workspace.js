@@ -11,7 +11,6 @@ import {
   filtered,
   heading,
   instant,
-  MAX_ROWS,
   note,
   remark,
   table,
@@ -59,7 +58,7 @@ export const workspaceView = (parameters) => {
  */
 function workspaceDetails(workspace) {
   const path = pathOf(workspace);
-  const grants = element("div", {});
+  const grants = grantList(workspace);
   const ended = element("div", {});
   const ofADay = periodsOfADay(workspace);
   const plot = historyPlot(workspace);
@@ -80,7 +79,7 @@ function workspaceDetails(workspace) {
     { className: "note", hidden: true },
     "Holds and allotments need a token with the scope “read”.",
   );
-  const root = element("div", {}, grants, ended, ofADay.root, plot.root, forbidden, lists);
+  const root = element("div", {}, grants.root, ended, ofADay.root, plot.root, forbidden, lists);
   /** @type {Promise<void> | null} */
   let reading = null;
   /** @type {Error | null} */
@@ -94,7 +93,7 @@ function workspaceDetails(workspace) {
     const [held, allotted] = await Promise.all([
       openHolds(workspace),
       pages(`${path}/allotments`, "allotments", MAX_RANGES),
-      grantList(workspace, limits).then((list) => patch(grants, ...list)),
+      grants.refresh(limits),
       endedPeriods(workspace, { unlessEmpty: true }).then((list) => patch(ended, ...list)),
       ofADay.refresh(),
     ]);
@@ -231,7 +230,7 @@ function holdList(workspace) {
     "Filter holds by key",
     (/** @type {Hold} */ hold) => [hold.key],
     (holds) => {
-      onThePage = holds.slice(0, MAX_ROWS);
+      onThePage = holds;
       return table(holds, {
         Key: ({ key }) => element("a", { href: address("key", { workspace, key }) }, key),
         Amounts: (hold) => amounts(hold.amounts),

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +108,33 @@ class PlansTest {
     assertThat(rig.charge(rig.keyIn(ways - 1), 901).status()).isEqualTo(Status.DENIED);
     assertThat(rig.charge(rig.keyIn(ways - 1), 900).status()).isEqualTo(Status.ALLOWED);
     rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aChangeCanDependOnTheVersionsOfAllLimits(int ways) {
+    Rig rig = onFree(ways);
+    rig.put("tokens", 500);
+
+    assertThat(
+            Stream.of(
+                    Map.of("tokens", 1L, "trials", 1L),
+                    Map.of("tokens", 2L),
+                    Map.of("tokens", 2L, "trials", 1L))
+                .map(versions -> rig.ask(suspensionAt(versions)).status()))
+        .containsExactly(Status.CONFLICT, Status.CONFLICT, Status.OK);
+  }
+
+  @Test
+  void thatIsNotLoggedBeforeEveryNodeReadsIt() {
+    assertThat(new Rig(8).ask(suspensionAt(Map.of())).status()).isEqualTo(Status.INVALID);
+  }
+
+  private static WorkspaceChange suspensionAt(Map<String, Long> versions) {
+    return new WorkspaceChange(
+        SHOP,
+        new WorkspaceChange.Put(EDIT.suspending(true), null),
+        ChangeTerms.of(0).onlyWithLimits(versions));
   }
 
   @Test

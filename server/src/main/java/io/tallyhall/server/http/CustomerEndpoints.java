@@ -1,5 +1,7 @@
 package io.tallyhall.server.http;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.WorkspaceChange;
@@ -23,16 +25,24 @@ final class CustomerEndpoints {
     routes.change(
         "DELETE " + WORKSPACE + "?purge&if_version",
         call ->
-            change(
-                call,
+            new WorkspaceChange(
+                call.variable("workspace"),
                 new WorkspaceChange.Delete(call.flagQuery("purge", false)),
-                call.ifVersion()));
+                terms(call.ifVersion())));
   }
 
   private static WorkspaceChange put(HttpCall call) {
     JsonFields body =
         call.body()
-            .only("plan", "anchor", "time_zone", "itemise", "suspended", "from", "if_version");
+            .only(
+                "plan",
+                "anchor",
+                "time_zone",
+                "itemise",
+                "suspended",
+                "from",
+                "if_version",
+                "if_limits");
     var edit =
         new WorkspaceEdit(
             body.optionalText("plan"),
@@ -42,15 +52,20 @@ final class CustomerEndpoints {
             body.optionalText("time_zone"),
             body.optionalFlag("itemise"),
             body.optionalFlag("suspended"));
-    return change(
-        call,
+    ChangeTerms terms = terms(body.optionalWhole("if_version"));
+    if (body.has("if_limits")) {
+      JsonFields versions = body.object("if_limits");
+      terms =
+          terms.onlyWithLimits(
+              versions.names().stream().collect(toMap(name -> name, versions::whole)));
+    }
+    return new WorkspaceChange(
+        call.variable("workspace"),
         new WorkspaceChange.Put(edit, body.optionalInstant("from")),
-        body.optionalWhole("if_version"));
+        terms);
   }
 
-  private static WorkspaceChange change(
-      HttpCall call, WorkspaceChange.Action action, @Nullable Long ifVersion) {
-    ChangeTerms terms = ChangeTerms.of(ThreadLocalRandom.current().nextLong()).onlyAt(ifVersion);
-    return new WorkspaceChange(call.variable("workspace"), action, terms);
+  private static ChangeTerms terms(@Nullable Long ifVersion) {
+    return ChangeTerms.of(ThreadLocalRandom.current().nextLong()).onlyAt(ifVersion);
   }
 }

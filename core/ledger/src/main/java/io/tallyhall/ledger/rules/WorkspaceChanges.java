@@ -82,6 +82,8 @@ public class WorkspaceChanges {
     boolean isNew = request.action() instanceof WorkspaceChange.Put && !limitSet.isFound(false);
     Answer conflict =
         Versions.conflict(request.terms().ifVersion(), isNew ? 0 : limitSet.settings().version());
+    conflict =
+        conflict == null ? Versions.conflict(request.terms().ifLimits(), limitSet) : conflict;
     if (conflict != null) {
       return conflict;
     } else if (request.action() instanceof WorkspaceChange.Put put
