@@ -11,7 +11,7 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 
 - The upgrade's history check failed once in CI, in a row that is not known, and passed in every later run. ([story](upgrade-check-failed-once.md))
 - A final row's `credit_left` or `credit_expired` can be off beside a hold that outlasts a whole later period, an expiry in an unreadable period, or refunded room before a replacement. ([story](what-paid.md))
-- A restore makes a scheduled change that the old cluster refused.
+- By reading, a salvage that loses a slice loses its `history` totals, and its subjects' overrides from before the logs, and names only its usage.
 
 ### Memory and waiting
 
@@ -26,12 +26,6 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 - A poll of the replicas waits for a full node's long pace like any call, which may lengthen the tail of reserves there.
 - Placement misses the bounds of two of its tests narrowly in some runs. ([story](bugs/split-into-one-keeps-servers.md))
 - No range merges on a node that is kept from running, so the upgrade's check fails on a very crowded machine.
-
-### The console and the command line
-
-- The console can overwrite a resize that races its own, lists only 100 holds, cuts off its tallest bar, overflows a narrow screen, and ranks by one meter only.
-- `TallyhallRefusing` does not page for lasting `moving` of 1 to 50%, though its summary says "over 1%".
-- `workspace set --from DATE` asks for a time if any limit has an anchor after midnight, even a limit per minute.
 
 ## Possible losses and wrong answers
 

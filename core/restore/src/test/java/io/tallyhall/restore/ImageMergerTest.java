@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerMerge;
@@ -25,12 +31,15 @@ import io.tallyhall.ledger.command.Fit;
 import io.tallyhall.ledger.command.KeyRecord;
 import io.tallyhall.ledger.command.LostKeys;
 import io.tallyhall.ledger.command.PendingClaim;
+import io.tallyhall.ledger.command.RefuseWaitingChange;
 import io.tallyhall.ledger.command.RestoreItem;
+import io.tallyhall.ledger.command.WorkspaceCommand;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +99,43 @@ class ImageMergerTest {
     assertHoldIsLost(
         false,
         List.of(new Command.Admit(HOME.next(), 0, Cost.of(0, 1), 0, new byte[0], "", Proof.NONE)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no caller is told of that refusal, so no log has it",
+      withExceptions = AssertionError.class)
+  void aScheduledChangeThatWasRefusedForMemoryIsNotMadeOrIsNamed() {
+    Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    home.beginEntry(9, NOW_MS);
+    var daily = LimitSpec.of("t", PeriodKind.DAY);
+    var day = new Period(0, 86_400_000);
+    home.apply(
+        new Command.Change(HOME, new Request.PutLimit("w", "t", daily, 100, null, 0), day, false));
+    var later = new WorkspaceChange.Put(WorkspaceEdit.NONE.onPlan("pro"), NOW_MS + 1);
+    home.apply(
+        new WorkspaceCommand(
+            HOME,
+            "w",
+            WorkspaceCommand.Cause.ASKED,
+            new WorkspaceChange("w", later, ChangeTerms.of(0)),
+            Plan.of("pro", new PlanLimit("more", daily, 500)),
+            0,
+            List.of(),
+            DenialGrounds.NONE));
+    ImageMerger merger = mergerOf(List.of(), NOW_MS + 2, (_, _, _) -> day);
+    List<WorkspaceView> restored = new ArrayList<>();
+    merger.tellLimitsTo((_, limits) -> restored.add(limits.settings().view()));
+    merger.add(Bounds.ALL, piecesOf(home), Bounds.ALL);
+
+    home.beginEntry(9, NOW_MS + 1);
+    home.apply(new RefuseWaitingChange(HOME, "w", 1, "no memory"));
+
+    WorkspaceView old = home.state().accounts().find(HOME, "w").limitSet().settings().view();
+    Objects.requireNonNull(old.pending().refusal());
+    if (merger.report().undetermined().isEmpty()) {
+      assertThat(restored.getFirst().plan()).isEqualTo(old.plan());
+    }
   }
 
   private static void assertHoldIsLost(boolean isLost, List<Command> sinceTheImage) {
