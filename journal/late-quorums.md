@@ -52,7 +52,7 @@ That took 35 or 46 s, and a wrong guess was that votes split. Of two voters that
 
 ## Measured
 
-Seconds from the fault. The real runs shared three cores of a machine with a load of 50 to 100, and the later ones had a trace in them, so they show directions and not sizes.
+Seconds from the fault. The real runs shared three cores of a machine with a load of 50 to 100, and most had a trace in them, so they show directions and not sizes.
 
 | Build | Starved follower: longest time with no charge | Cold election: all ranges led |
 |---|---|---|
@@ -61,6 +61,7 @@ Seconds from the fault. The real runs shared three cores of a machine with a loa
 | And the first four changes above | | 15 |
 | And the flush after a pause | 6.2, 16.4 | 5, 5 |
 | And the backing and the handover | | 11, 13 |
+| All, with no trace | 6.1, 6.1, 6.1 | 4 |
 
 The first read after a death, through a forwarder, at a round trip of 3 s, in one simulated run for each choice of the far and the dead node:
 
@@ -70,6 +71,17 @@ The first read after a death, through a forwarder, at a round trip of 3 s, in on
 | The leader | 34.7 to 45.9 | 25.9 |
 
 Of those, 6 s are the call, and 6.7 s the forwarder's [learning the delay](bugs/far-voter-slow-first-call.md).
+
+An ordinary failover is no slower. These are virtual milliseconds until another leader serves, with three voters, as the median and the worst of 500 seeds. Five voters changed as little.
+
+| The leader | Before | After |
+|---|---|---|
+| Dies, and its connections reset | 14, 20 | 14, 20 |
+| Freezes | 601, 694 | 601, 694 |
+| Freezes behind a dense stream, counted from when it is overdue | 14, 681 | 14, 681 |
+| Turns deaf | 1,338, 1,592 | 1,325, 1,478 |
+
+The `failover` drill, at a fifth of its rate, had clean audits and no undecided call on both builds. The machine was too crowded for its times to say anything, or for its last step to come before the load ended.
 
 ## What it costs, and what is left
 

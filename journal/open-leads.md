@@ -74,6 +74,7 @@ A seed repeats its run only on the build that found it. The first four ran with 
 - In seed 21607 of be33916d, the nodes' times were ten days apart after many leaps, and one node was lost. Such a step must last for 600 s, which is longer than the simulation waits. Whether it would then have ended was not tried.
 - In seed 21617 of be33916d, two of three running nodes had the same wrong time, so no repair was allowed. `status` advised setting their clocks, which the simulated operator does not do.
 - In seed 970001831 of 848f1a6ca, most clocks leapt by two days and were set back. The nodes refused, as they should, but `status` still said only to check the clocks.
+- In seed 1799623146 of f4b920cc7, one node's clocks leapt two days ahead just as a second, which had been two days behind, was put right while it was down. By the logs, the second went on correcting its clock, so two of three showed the leap and the cluster followed. The true time was then refused, also after a restart of all nodes. That needs two equal errors at once.
 - In seed 8981 of 6a9e7859, a node came back on an old disk at a new address, and heard no node that had stayed in place. It stayed unready, and its log said what to do.
 - A model's checker twice saw an empty period with a final row and no `final` alert, where the limit was deleted or replaced near the period's end.
 - A reader's first pass of the feed got `too_old` after the clocks leapt by 100 minutes, though no row had expired. By reading, the leap ended the first hour that a new cursor is allowed.

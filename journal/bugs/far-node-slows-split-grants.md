@@ -29,3 +29,5 @@ A model traced the test's grant, which takes 22 round trips against a goal of 13
 | 6 | Home logs the grant, each holder adopts it and passes its log again, and home logs that all have |
 
 The announcement and one clean census alone take nine. So 13 needs the ends to be judged and copied inside the first census, which is another protocol. Nothing smaller was built.
+
+Seed 1799623094 of `f4b920cc7` is this bug too, at a round trip of 2.6 s. Home answered each read, but after 8 to 25 s. That varied too much for the forwarder, which allows twice the last late answer, to hear one in time.

@@ -53,7 +53,7 @@ final class NodeRisks {
     }
     return report.hearsTooFewClocks()
         ? ", since it hears too few of its peers; start them, or check the network"
-        : ", and has no agreed time; check the clocks";
+        : ", and has no agreed time; see its log, and check the clocks";
   }
 
   Stream<String> sentences() {
