@@ -31,8 +31,14 @@ final class IntakeBound {
   /** If a trip is late whatever the load, calls are heard only as resends join them. */
   private static final double AIM_PER_LONG_WAY = 2;
 
+  /** Of the timeout. A longer trip is as likely to have met a stall. */
+  private static final double LONGEST_WAY = 1.2;
+
+  private static final int INTERVALS_OF_A_BURST = 5;
+
   // In an interval.
   private static final double LEARNING = 0.5;
+  private static final double SLOW_LEARNING = 0.08;
   private static final double FORGETTING = 0.99;
   private static final double GROWTH_WHILE_FULL = 1.1;
   private static final double GROWTH = 1.25;
@@ -43,6 +49,7 @@ final class IntakeBound {
   /** What a trip has been seen to take with no queue of this thread's making, or less. */
   private double wayNanos;
 
+  private long intervalsFull;
   private double mostBefore;
 
   // In this interval.
@@ -91,10 +98,9 @@ final class IntakeBound {
     double most = Math.max(CALM_CALLS, 2.0 * mostUnderWay);
     double tripNanos = (double) tripsNanos / Math.max(1, decided);
     double beside = (double) company / Math.max(1, decided);
-    if (decided > 0 && (tripNanos < wayNanos || (isCrowded && beside < FEW_CALLS))) {
-      wayNanos += LEARNING * (Math.min(tripNanos, 2.0 * timeoutNanos) - wayNanos);
-    } else if (isCrowded) {
-      wayNanos *= FORGETTING;
+    intervalsFull = isFull ? intervalsFull + 1 : 0;
+    if (decided > 0) {
+      learnTheWay(Math.min(tripNanos, LONGEST_WAY * timeoutNanos), beside, isCrowded, isFull);
     }
     boolean wayIsTooLong = wayNanos > HEARD * timeoutNanos;
     double aimNanos =
@@ -121,5 +127,16 @@ final class IntakeBound {
     decided = 0;
     tripsNanos = 0;
     company = 0;
+  }
+
+  private void learnTheWay(double tripNanos, double beside, boolean isCrowded, boolean isFull) {
+    if (tripNanos < wayNanos || (isCrowded && beside < FEW_CALLS)) {
+      wayNanos += LEARNING * (tripNanos - wayNanos);
+    } else if (!isFull) {
+      // The first moments after a stall look the same.
+      wayNanos += SLOW_LEARNING * (tripNanos - wayNanos);
+    } else if (isCrowded && intervalsFull > INTERVALS_OF_A_BURST) {
+      wayNanos *= FORGETTING;
+    }
   }
 }

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An intake before a leader that decides five calls a millisecond, in virtual time. */
 class HttpIntakeTest {
@@ -28,6 +30,7 @@ class HttpIntakeTest {
   private long wayMs = 5;
   private boolean isFrozen;
   private boolean coresAreShort;
+  private boolean shortageFlickers;
   private long nowMs;
 
   @ParameterizedTest
@@ -108,15 +111,24 @@ class HttpIntakeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {90, 150})
-  void andOnlyForAMomentIfCoresAreShortForAnotherCause(int tripMs) {
+  @CsvSource({"90, false", "150, false", "75, true", "90, true", "120, true"})
+  void andOnlyForAMomentIfCoresAreShortForAnotherCause(int tripMs, boolean nowAndThen) {
     coresAreShort = true;
+    shortageFlickers = nowAndThen;
     Callers light = new Callers("hot", TIMEOUT_MS, 2);
     run(500);
     wayMs = tripMs;
     settleAndRun();
     assertThat(light.refused).isZero();
     assertThat(intake.callsInATurn()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the bound settles above the few calls at which it would learn the way",
+      withExceptions = AssertionError.class)
+  void norForLongIfTheyAreAlwaysShortAndTheWayIsJustTooLong() {
+    andOnlyForAMomentIfCoresAreShortForAnotherCause(75, false);
   }
 
   /** As on real servers, whose threads wait for a core about as long as they run. */
@@ -143,7 +155,8 @@ class HttpIntakeTest {
   }
 
   private boolean isFull() {
-    return coresAreShort || atTheLeader.size() > 10 * CAPACITY;
+    return (coresAreShort && (!shortageFlickers || nowMs % 200 < 100))
+        || atTheLeader.size() > 10 * CAPACITY;
   }
 
   /** The counts are then those of the last second. */

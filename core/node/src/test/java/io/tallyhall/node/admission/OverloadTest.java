@@ -9,6 +9,7 @@ import io.tallyhall.node.admission.RetryingCallers.Way;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 200 callers and one node, in virtual time. Rates are in calls a millisecond. */
 class OverloadTest {
@@ -166,6 +167,20 @@ class OverloadTest {
 
     assertThat(callers.undecided()).as("a quarter of a second's calls").isLessThan(1_000);
     assertThat(callers.worstSecondMs(0.99)).isLessThan(15_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a hold's state must be current, and no replica can confirm it in time",
+      withExceptions = AssertionError.class)
+  void reservesAreHeardThoughEveryRoundTripIsLongerThanTheTimeout() {
+    callers.reserves = true;
+    node.followersAreSlow = true;
+    node.commitNanos = 160 * MS;
+    run(1_000, 1);
+    run(5_000, 0);
+
+    assertThat(callers.undecided()).isZero();
   }
 
   private void meetsTheDeadlineAfterAnOutage(Way way) {
