@@ -4,7 +4,7 @@
 
 On nearly full servers, HTTP callers with a timeout of 100 ms [turned a short delay into a lasting overload](http-at-scale.md). Once a trip takes longer than the timeout, no reserve or commit is heard. Each comes back, and keeps the trip long.
 The Java client had been cured by [kept answers and polls](polls-of-replicas.md), so we set out to give those to HTTP callers. **That cured the model, and did not help on real processes.** A small rule in the clients did help there, but did great harm behind a slow disk.
-So the product is unchanged, and the bug is open.
+So the product stayed unchanged, until [a later cure](retry-storm.md).
 
 ## Why the trip stays long
 
