@@ -191,13 +191,13 @@ public final class ClaimJudge {
       Allotment own = account.peek(old.id(), needs.timeMs());
       WalletRoute route = needs.route(account, i, nowMs);
       boolean isInAWallet = route == WalletRoute.BY_WALLET;
+      boolean isSoft = account.kind(old.id()).isSoft();
       if (!old.outlived(own.period())
           && !(isInAWallet && account.wallets().sharesItsSize(old.id(), own, hard))) {
         return deniedBy(i);
-      } else if (old.spec().soft() && !isInAWallet) {
+      } else if (isSoft && !isInAWallet) {
         return deniedBy(i);
-      } else if (old.spec().soft()
-          && account.wallets().free(route, Use.GROW, old.id(), own) < more) {
+      } else if (isSoft && account.wallets().free(route, Use.GROW, old.id(), own) < more) {
         return evidence.room(account, old.id(), own) <= own.free() ? deniedBy(i) : Verdict.AGAIN;
       }
     }

@@ -14,8 +14,8 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.command.Details;
 import io.tallyhall.ledger.command.Hold;
-import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.state.LedgerState;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -120,17 +120,11 @@ public final class RangeListings {
     return Details.partyOf(hold.details()).upTo(level).equals(party.upTo(level));
   }
 
-  /** The room that its expiry would not free. On a concurrent limit's meter that is none. */
   private static Amounts reportedBy(Account account, Hold hold) {
-    if (hold.progress() == null) {
-      return Amounts.NONE;
-    }
-    Cost kept = hold.progress().totals();
-    for (int id : hold.limits()) {
-      Limit limit = account.limitSet().limit(id);
-      kept = limit.spec().isConcurrent() ? kept.capped(limit.meter(), 0) : kept;
-    }
-    return account.limitSet().amountsOf(kept);
+    LimitSet limits = account.limitSet();
+    return hold.progress() == null
+        ? Amounts.NONE
+        : limits.amountsOf(limits.keptAtAnEnd(hold.progress().totals(), hold.limits()));
   }
 
   /** A limit that was put after the hold did not admit it, though it caps the same meter. */
