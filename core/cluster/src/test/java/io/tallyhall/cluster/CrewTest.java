@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.summingDouble;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.InvalidRequestException;
@@ -114,6 +115,20 @@ class CrewTest {
 
     assertThat(partsAfter(3_000)).hasSize(3);
     assertThat(partsAfter(7_000).size()).isGreaterThanOrEqualTo(6);
+  }
+
+  @Test
+  void homesLeaderGivesUpOtherSlicesWhileItJudgesManyClaims() {
+    pinnedAt(100_000, 8);
+    split(32, 8);
+    cluster.run(20_000);
+    assertThat(parts().get(home().leader())).isCloseTo(4 / 32.0, within(0.001));
+
+    cluster.demand.makeScarce(HOT);
+    cluster.run(20_000);
+
+    assertThat(parts().get(home().leader())).isCloseTo(1 / 32.0, within(0.001));
+    assertThat(parts().values()).allMatch(part -> part < 5.01 / 32);
   }
 
   @Test

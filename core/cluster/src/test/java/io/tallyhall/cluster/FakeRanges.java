@@ -110,7 +110,10 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
 
     @Override
     public double takeClaims() {
-      return demand.isScarce(bounds) ? lastRequests : 0;
+      boolean isHome = bounds.first().equals(bounds.first().firstOfWorkspace());
+      // A split workspace's home makes no claims, and counts an eighth for each that it judges.
+      double share = isHome && bounds.width() < 1 ? (1 / bounds.width() - 1) / 8 : 1;
+      return demand.isScarce(bounds) ? share * lastRequests : 0;
     }
 
     @Override

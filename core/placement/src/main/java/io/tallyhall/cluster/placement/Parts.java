@@ -50,12 +50,14 @@ public final class Parts {
 
   private final Site site;
   private final SharedSettingsCache sharedSettings;
+  private final Judging judging;
   private final Map<Long, Promise> promises = new HashMap<>();
   private final Map<Holder, Heard> heard = new HashMap<>();
   private long swampedMillis = Long.MIN_VALUE;
   private boolean tooDear;
 
   public Parts(Site site, SharedSettingsCache sharedSettings) {
+    this.judging = new Judging(site);
     this.site = site;
     this.sharedSettings = sharedSettings;
   }
@@ -74,7 +76,8 @@ public final class Parts {
     Map<Long, Double> byNode = new HashMap<>();
     for (ReplicaView slice : slices) {
       if (!isPromised(slice.group())) {
-        byNode.merge(slice.leader(), Crew.widthOf(slice), Double::sum);
+        double judged = Crew.isHome(slice) ? judging.widthOf(home, slice) : 0;
+        byNode.merge(slice.leader(), Crew.widthOf(slice) + judged, Double::sum);
       }
     }
     for (Promise promise : promises.values()) {
@@ -152,6 +155,7 @@ public final class Parts {
   /** Forgets the promises that have been kept, or that nobody is working on. */
   void tick(LongPredicate isMoving) {
     long now = site.nowMillis();
+    judging.tick();
     heard.values().removeIf(told -> told.untilMillis() < now);
     promises
         .entrySet()
