@@ -90,7 +90,7 @@ final class PlacementServices {
         new Repairer(site, failureDetector, offers, moveRequester, relocations, replicas);
     var tolerance = new Tolerance(site, replicas.configured());
     var regrouper = new Regrouper(site, offers, moveRequester, relocations, tolerance);
-    var planner = new BalancePlanner(site, offers, relocations, tolerance);
+    var planner = new BalancePlanner(site, parts, offers, relocations, tolerance);
     var crews =
         new Crews(
             site,

@@ -46,7 +46,7 @@ record Crew(
   /**
    * Of the rate that makes it hot. In between it stays as it is, so a wavering rate moves nothing.
    */
-  private static final double STILL_HOT = 0.75;
+  static final double STILL_HOT = 0.75;
 
   static double widthOf(ReplicaView slice) {
     return requireNonNull(slice.bounds()).width();
