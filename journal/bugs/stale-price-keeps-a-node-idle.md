@@ -12,5 +12,5 @@
 
 **Tests.** `RoomyFleetTest.aNodeThatWasSlowForAMomentGetsItsShareBack` and `aFollowerThatWasSlowForAMomentIsDealtItsThird`. With the first form of the rule, two real runs of `grow.json` were even after 35 s, and one of them then failed its second check.
 
-**Both drills still fail** on the final form, on a machine with a load of about 70. In one run of `grow.json`, the nodes led 1,130 to 2,608 requests a second after a minute, where they had led 337 to 2,727. We did not trace whether unequal prices or the [wait for a drift](../spread-or-stay.md#the-rules) left that gap.
-One run of `hot.json` had three leaders after 4.2 s, and was not even before its load ended. Another had four ranges on two leaders after 5 s. So the stale price was at most one of the causes.
+**Both drills still failed** on the final form, on a machine with a load of about 70. In one run of `grow.json`, the nodes led 1,130 to 2,608 requests a second after a minute, where they had led 337 to 2,727. We did not trace whether unequal prices or the [wait for a drift](../spread-or-stay.md#the-rules) left that gap.
+One run of `hot.json` had three leaders after 4.2 s, and was not even before its load ended. Another had four ranges on two leaders after 5 s. So the stale price was at most one of the causes, and [the others](../prices-and-drills.md) were found later.
