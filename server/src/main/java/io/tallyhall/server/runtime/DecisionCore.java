@@ -29,6 +29,7 @@ public final class DecisionCore {
   private final BitSet allCores = OwnThread.first().cores();
   private final QuietCore quiet = new QuietCore(allCores);
   private NewThreads threads = new NewThreads();
+  private BitSet lastGiven = allCores;
   private int taken = QuietCore.NONE;
 
   /** Systems other than Linux are left alone. */
@@ -79,8 +80,12 @@ public final class DecisionCore {
   void keepTo(int quietCore) {
     BitSet given = OwnThread.first().cores();
     int core = given.equals(allCores) ? quietCore : QuietCore.NONE;
-    if (core != taken) {
+    // Linux leaves a thread that has ever chosen its cores on those that both sets share.
+    BitSet shared = (BitSet) given.clone();
+    shared.and(lastGiven);
+    if (core != taken || !given.equals(lastGiven)) {
       taken = core;
+      lastGiven = given;
       threads = new NewThreads();
     }
     if (core != QuietCore.NONE) {
@@ -92,7 +97,7 @@ public final class DecisionCore {
     BitSet others = allBut(lastTaken);
     others.and(allCores);
     for (OwnThread thread : threads.look()) {
-      if (List.of(allCores, own, others).contains(thread.cores())
+      if (List.of(allCores, own, others, shared).contains(thread.cores())
           && !thread.equals(OwnThread.first())) {
         thread.keepTo(core == QuietCore.NONE ? given : thread.isNamed(DECISION) ? own : others);
       }

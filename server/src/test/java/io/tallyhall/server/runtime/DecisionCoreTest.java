@@ -6,12 +6,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class DecisionCoreTest {
@@ -65,6 +68,34 @@ class DecisionCoreTest {
       assertThat(deciding.cores()).isEqualTo(given);
       core.keepTo(quiet);
       assertThat(deciding.cores()).isEqualTo(given);
+    } finally {
+      OwnThread.all().forEach(thread -> thread.keepTo(all));
+    }
+  }
+
+  /** Linux leaves a thread that has ever chosen its cores on those that both sets share. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itsThreadsFollowACpusetThatGrows(boolean stillPinned) throws Exception {
+    BitSet all = OwnThread.first().cores();
+    assumeTrue(all.cardinality() > 2);
+    BitSet before = (BitSet) all.clone();
+    before.clear(all.length() - 1);
+    int quiet = all.nextSetBit(0);
+    try (ExecutorService decision = named("decision");
+        ExecutorService other = named("other")) {
+      List<OwnThread> threads = List.of(started(decision), started(other));
+      OwnThread.all().forEach(thread -> thread.keepTo(before));
+      var core = new DecisionCore();
+      core.keepTo(quiet);
+      for (int look = 0; look < 10; look++) {
+        core.keepTo(stillPinned ? quiet : QuietCore.NONE);
+      }
+
+      OwnThread.first().keepTo(all);
+      core.keepTo(quiet);
+
+      assertThat(threads).allMatch(thread -> thread.cores().equals(all));
     } finally {
       OwnThread.all().forEach(thread -> thread.keepTo(all));
     }
