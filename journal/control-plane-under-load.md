@@ -101,3 +101,35 @@ That may be who dialled the node with 1,000 sockets above.
 | [Ask none until look-ups have failed for 7 s](../experiments/patient-route-finder.patch) | 2 to 8 | 30 to 35% | 3 |
 
 The first change would also never renew a route through a relay that answers but knows nothing. We did not trace whether the late reads come from the changes or by chance, so neither is in the product. [A later rule](stalls.md#an-old-route-is-no-reason-to-dial) is, and the late reads had a cause of their own.
+
+## The directory on full machines
+
+On [129 machines that were 89% full](limits-of-0.9.md), the directory still lost its leader about six times. Its leader's machine was 80% busy and lost the rest to its host, from the repair to the end of the load.
+That node used 20 to 22% of a core before the repair, where the median node used 15%, and a relay 14 to 17%. The logs do not say what began each election. By reading, the directory failed over by the rules of a range, which are made to act within a fraction of a second.
+[The bug's page](bugs/large-directory-loses-its-leader.md) lists the changes.
+
+`SmallMachinesTest` now also gives each node work for each replica and lead. It stalls the directory's leader for 2 s, cuts the power of a twentieth of the nodes, and after the repair cuts off a zone for 12 s.
+All figures are from that model, one seed each. They are with 3 ms of work for each replica and lead in 100 ms, which overfills its relays. CI gives it 2 ms.
+
+| Build | Nodes | The directory's term | Reads of over 5 s | The directory's leader at the zone's return |
+|---|--:|---|--:|---|
+| Before | 135 | Changed | 9 | |
+| Its replicas set apart, patient, and not dialled for routes | 390 | Kept | 0 | |
+| The same | 2,550 | Kept | 0 | 194% busy, with 2,111 publications in 15 s. `status` had no answer from it for 14 s |
+| The same, with no power cut | 1,600 | | | 148% busy, with 1,840 publications and 915 single reports. All 15 reads were wrong |
+| And one batch at a time, from any node | 1,600 | Kept | 0 | 76% busy, with 544 and 6. Nine reads were wrong, the last in second 11 |
+
+Among 2,550 nodes, the 127 that lost power were counted exactly after 8 s. Their 1,525 ranges were repaired 55 s after the cut, of which 30 s are the wait for a node to count as dead. The model's ranges have no records, so real copies take longer.
+That size takes 19 minutes, and was not run again with the batches.
+
+Before the changes, the model of 750 nodes lost its directory with no fault at all. Every node lacked a route, its relay answered late, and the three replicas took 74 to 124 handshakes each in 5 s. That may explain the replica with 1,000 sockets above.
+
+| Option | Why not |
+|---|---|
+| Take only the leads from the directory's replicas | That is the rule up to 128 nodes, and for nodes with lanes. But in a zone's cut a range needs both remaining replicas, and the directory is busiest just then. |
+| Found the cluster with those three nodes empty | It would save 36 moves of empty ranges, but a stored plan would change its meaning, and a repair needs the moves anyway. |
+| Set relays apart too | They change during an outage, when moves are least welcome, and real ones cost little. |
+| Keep the reports through an election | Those that went to another replica meanwhile would look like silence. |
+| Count silence by the relay that a report came through | Built first. A node that had used a spare once went back to its own relay, and was called down. |
+
+**Left open.** Among 1,600 overfull nodes, no read in the zone's 12 s was exact. Among 2,550, reads were within two nodes of the truth after 7 s, but for one that a silent relay left with an older count. A new replica of the directory there still had its ranges 20 s later; it now tries in every tick and not every 5 s, which was not run at that size.

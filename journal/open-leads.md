@@ -84,7 +84,7 @@ A seed repeats its run only on the build that found it. The first four ran with 
 - After an outage, a split workspace with credit could not be read for 12 minutes while `status` said `healthy`. A likely cause is fixed, but no run on real nodes has confirmed it. ([story](promise-check-of-0.6.md#the-stall))
 - With lanes, `status` once showed 22 ranges with no agreed time, and ready nodes had recovering replicas. ([story](release-checks-of-0.6.md))
 - Damaged records beside a dead node stop their whole range. ([story](bugs/damaged-records-beside-dead-node.md))
-- `status` may count too few unavailable ranges with relays, or beyond 64 idle ranges. Among 750 nodes, a third of its reads were stale. ([story](control-plane-under-load.md))
+- `status` may count too few unavailable ranges beyond 64 idle ranges. In the model of 2,550 nodes, its counts were still old, and marked so, 15 s after a zone's return. ([story](control-plane-under-load.md))
 - Reads of past usage delayed other workspaces by 2.1 s on a crowded machine. ([story](bugs/past-usage-reads-freeze-node.md))
 - With one node of 0.6.0 and a cut between the two new ones, `status` once said `partly_unavailable`. No calls were tried.
 - On three saturated cores with lanes, a node once stayed unready for 72 s after a restart, while `status` twice said `healthy`.

@@ -8,6 +8,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.Groups;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +97,82 @@ class RelayTest {
     AdminReply.Health health =
         cluster.admin(old, new AdminRequest.ReadStatus(), AdminReply.Health.class);
     assertThat(health.nodesUp()).isEqualTo(cluster.running().size());
+  }
+
+  @Test
+  void aReplicaThatHearsOnlyOneRelayDoesNotCallTheOthersCallersDown() {
+    TestNode last = cluster.directoryReplicas().getLast();
+    cluster.directoryReplicas().stream().filter(node -> node != last).forEach(TestNode::unplug);
+    relays().stream().skip(1).forEach(it -> cluster.severed.add(List.of(it.address, last.address)));
+    cluster.run(15_000);
+
+    AdminReply.Health health =
+        cluster.admin(last, new AdminRequest.ReadStatus(), AdminReply.Health.class);
+
+    assertThat(health.partial()).isTrue();
+    assertThat(health.nodesUp()).isEqualTo(cluster.running().size());
+  }
+
+  @Test
+  void withNoAnswerFromTheDirectoryStatusSaysSoAndGivesItsLastCounts() {
+    cluster.nodes.get(100).unplug();
+    cluster.run(8_000);
+    cluster.directoryReplicas().forEach(TestNode::unplug);
+
+    List<AdminReply> replies = cluster.ask(cluster.nodes.get(50), new AdminRequest.ReadStatus());
+    cluster.run(5_000);
+
+    var health = (AdminReply.Health) replies.getFirst();
+    assertThat(health.partial()).isTrue();
+    assertThat(health.unavailable()).anyMatch(wait -> wait.range() == Groups.DIRECTORY);
+    assertThat(health.nodes()).isEqualTo(cluster.nodes.size());
+    assertThat(health.nodesUp()).isEqualTo(cluster.nodes.size() - 1);
+  }
+
+  @Test
+  void statusIsPartialWhileMoreRangesAreDoubtedThanItAsksAbout() {
+    TestNode dead = cluster.nodes.get(100);
+    Set<Long> peers = dead.cluster.replicas().peers();
+    List<TestNode> voters = cluster.nodes.stream().filter(it -> peers.contains(it.id())).toList();
+    dead.unplug();
+    voters.forEach(a -> voters.forEach(b -> cluster.severed.add(List.of(a.address, b.address))));
+    cluster.run(8_000);
+
+    AdminReply.Health health =
+        cluster.admin(
+            cluster.directoryLeader(), new AdminRequest.ReadStatus(), AdminReply.Health.class);
+
+    assertThat(health.unavailableRanges()).isGreaterThan(1);
+    assertThat(health.partial()).isTrue();
+  }
+
+  @Test
+  void aRelaySendsALateDirectoryOneBatchOfDescriptorsAtATime() {
+    cluster.directoryReplicas().forEach(TestNode::ignoreDirectoryCalls);
+    for (TestNode node : cluster.nodes) {
+      node.cluster.replicas().led().stream()
+          .filter(range -> range.group() != Groups.DIRECTORY)
+          .limit(1)
+          .forEach(it -> node.input(() -> node.host.transferLeadership(it.group(), _ -> true)));
+      cluster.run(20);
+    }
+
+    long batches =
+        cluster.directoryReplicas().stream()
+            .mapToLong(node -> node.served.getOrDefault("directory.change", 0L))
+            .sum();
+    assertThat(batches).isBetween(3L, 15L);
+  }
+
+  @Test
+  void theCallersOfLateRelaysDoNotAskTheDirectorysReplicasForARouteThatTheyLack() {
+    relays().forEach(TestNode::ignoreDirectoryCalls);
+    cluster.nodes.forEach(
+        node -> node.input(() -> node.cluster.finder().route(Position.home("w"))));
+    cluster.run(2_000);
+
+    assertThat(cluster.directoryReplicas())
+        .allSatisfy(node -> assertThat(node.served.getOrDefault("routes", 0L)).isLessThan(5));
   }
 
   @Test

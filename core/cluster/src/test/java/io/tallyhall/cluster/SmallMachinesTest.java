@@ -1,14 +1,20 @@
 package io.tallyhall.cluster;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 
@@ -44,12 +50,7 @@ class SmallMachinesTest {
         .limit(NODES / 20)
         .forEach(TestNode::unplug);
     watch("a twentieth lose power", 40, 10, 200);
-    List<Long> running = cluster.running().stream().map(TestNode::id).toList();
-    softly
-        .assertThat(cluster.groups())
-        .filteredOn(group -> group.voters().size() < 3 || !running.containsAll(group.voters()))
-        .as("ranges that are not repaired")
-        .isEmpty();
+    softly.assertThat(unrepaired()).as("ranges that are not repaired").isEmpty();
 
     String leaders = cluster.directoryLeader().zone;
     String lost = leaders.equals("zone0") ? "zone1" : "zone0";
@@ -66,13 +67,70 @@ class SmallMachinesTest {
     softly.assertAll();
   }
 
+  /** With 75 s between the faults, and enough other work to fill the usual node by half. */
+  @Test
+  void onBusyMachinesTheDirectoryKeepsItsLeaderThroughARepairAndTheReturnOfAZone() {
+    form();
+    workForEachReplica();
+    watch("busy", 5, 0, 200);
+    TestNode leader = cluster.directoryLeader();
+    long term = leader.host.view(Groups.DIRECTORY).term();
+
+    cluster.connections.work(leader, 2 * SECOND_NANOS);
+    watch("its leader stalls", 6, 0, 200);
+
+    List<String> others = new ArrayList<>(List.of("zone0", "zone1", "zone2"));
+    others.remove(leader.zone);
+    // The directory loses a replica too.
+    Stream.concat(cluster.directoryReplicas().stream(), cluster.running().stream())
+        .filter(node -> node.zone.equals(others.getFirst()))
+        .distinct()
+        .limit(NODES / 20)
+        .toList()
+        .forEach(TestNode::unplug);
+    watch("a twentieth lose power", 30, 10, 200);
+    for (int second = 30; second < 75 && !unrepaired().isEmpty(); second += 5) {
+      watch("the repair from second " + second, 5, 0, 200);
+    }
+    softly.assertThat(unrepaired()).as("ranges that are not repaired").isEmpty();
+
+    cluster.running().stream()
+        .filter(node -> node.zone.equals(others.getLast()))
+        .forEach(cluster.cutOff::add);
+    watch("a zone is cut off", 12, 10, 200);
+    cluster.cutOff.clear();
+    watch("the zone returns", 15, 10, 200);
+    softly.assertThat(leader.host.view(Groups.DIRECTORY).term()).isEqualTo(term);
+    softly.assertAll();
+  }
+
+  private void workForEachReplica() {
+    for (TestNode node : cluster.running()) {
+      Load load = node.cluster.load();
+      cluster.connections.work(node, (load.replicas() + load.leaders()) * 2_000_000L);
+    }
+    cluster.at(cluster.nanos() + SECOND_NANOS / 10, this::workForEachReplica);
+  }
+
+  private List<RangeDescriptor> unrepaired() {
+    Set<Long> running = cluster.running().stream().map(TestNode::id).collect(toSet());
+    return cluster.groups().stream()
+        .filter(group -> group.voters().size() < 3 || !running.containsAll(group.voters()))
+        .toList();
+  }
+
   /** The costs are about those of a node with a fifth of a core. */
   private void form() {
     for (int i = 0; i < NODES; i++) {
       cluster.nodes.get(i).machine = "machine" + i / 3;
       cluster.nodes.get(i).zone = "zone" + i / 3 % 3;
     }
-    cluster.startAll().run(2_000);
+    cluster.startAll();
+    cluster.await(
+        "the directory's replicas have given their ranges away",
+        30_000,
+        () -> cluster.directoryReplicas().stream().allMatch(node -> node.host.views().size() == 1));
+    cluster.run(2_000);
     lookUpARoute();
     cluster.run(Math.max(4_000, 30L * NODES));
     assertThat(cluster.isWhole(3)).isTrue();
@@ -90,7 +148,11 @@ class SmallMachinesTest {
     List<List<AdminReply>> reads = new ArrayList<>();
     for (int second = 0; second < seconds; second++) {
       TestNode asked = up.get(cluster.random.nextInt(up.size()));
-      reads.add(cluster.ask(asked, new AdminRequest.ReadStatus()));
+      List<AdminReply> read = cluster.ask(asked, new AdminRequest.ReadStatus());
+      reads.add(read);
+      cluster.at(
+          cluster.nanos() + 5 * SECOND_NANOS,
+          () -> softly.assertThat(read).as("%s: a read within 5 s", phase).isNotEmpty());
       lookUpARoute();
       cluster.run(1_000);
     }

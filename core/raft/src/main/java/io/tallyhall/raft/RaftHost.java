@@ -26,6 +26,11 @@ public interface RaftHost {
     return false;
   }
 
+  /** For how long a silent leader or quorum is waited for at least, if no call waits meanwhile. */
+  default int patienceTicks() {
+    return 0;
+  }
+
   /** Whether every node reads and keeps a {@link History}. Once true, it stays so. */
   default boolean readSignatures() {
     return true;

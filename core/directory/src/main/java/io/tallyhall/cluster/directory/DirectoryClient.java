@@ -221,6 +221,11 @@ public final class DirectoryClient {
     return !relays.isEmpty() && relays.getFirst() == book.selfId();
   }
 
+  /** Callers and relays hear of a change at different times, so any node may be taken for one. */
+  boolean mayBeTakenForARelay() {
+    return isRelay() || isRelayed();
+  }
+
   /** The directory has named that node as live, so it is probed again if it seemed silent. */
   public void recheck(long node) {
     if (book.member(node) != null && !book.isReachable(node)) {

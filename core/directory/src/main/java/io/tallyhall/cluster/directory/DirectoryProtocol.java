@@ -27,6 +27,9 @@ public final class DirectoryProtocol {
   /** In a larger cluster, each this many nodes call the directory through one of them. */
   public static final int NODES_PER_RELAY = 64;
 
+  /** A larger cluster can spare three nodes, and its directory has work for them. */
+  private static final int MOST_NODES_SHARING = 128;
+
   public static final RpcMethod<Report, ReportReply> REPORT =
       new RpcMethod<>("directory.report", Report.class, ReportReply.class);
   public static final RpcMethod<Proposal, Outcome> CHANGE =
@@ -299,4 +302,9 @@ public final class DirectoryProtocol {
 
   /** {@code stale} is as for a {@link RangeListing}. */
   public record NodeListing(List<ListedNode> nodes, @Nullable String leader, boolean stale) {}
+
+  /** Whether that member keeps no range while it has a replica of the directory of so many. */
+  public static boolean takesTheWhole(Member member, int nodes) {
+    return nodes > MOST_NODES_SHARING && member.lanes() == 1;
+  }
 }

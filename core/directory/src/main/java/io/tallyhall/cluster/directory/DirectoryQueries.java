@@ -37,6 +37,8 @@ record DirectoryQueries(
     @Nullable RangeDescriptor directory) {
   private static final int DOUBTED_AMONG_STRANGERS = 1;
 
+  record Leaderless(Set<Long> found, boolean askedAboutAll) {}
+
   RangePage page(Bounds bounds) {
     return RangePage.of(state.ranges().within(bounds, DirectoryProtocol.PAGE), this::member);
   }
@@ -110,17 +112,26 @@ record DirectoryQueries(
   }
 
   /** Some of the ranges that may have no leader. In a large cluster, each costs new connections. */
-  void findLeaderless(RpcEndpoint rpc, Consumer<Set<Long>> done) {
+  void findLeaderless(RpcEndpoint rpc, Consumer<Leaderless> done) {
     NodeReports reports = reports();
-    List<RangeDescriptor> doubted =
-        LeaderInquiry.doubted(withReported(listedGroups(), reports), reports);
+    List<RangeDescriptor> withAMajority =
+        withReported(listedGroups(), reports).stream()
+            .filter(
+                range ->
+                    !liveness.hasRelays() || 2 * reports.liveVoters(range) > range.voters().size())
+            .toList();
+    List<RangeDescriptor> doubted = LeaderInquiry.doubted(withAMajority, reports);
     int most = liveness.hasRelays() ? DOUBTED_AMONG_STRANGERS : doubted.size();
-    LeaderInquiry.ask(rpc, doubted.stream().limit(most).toList(), reports, done);
+    LeaderInquiry.ask(
+        rpc,
+        doubted.stream().limit(most).toList(),
+        reports,
+        found -> done.accept(new Leaderless(found, doubted.size() <= most)));
   }
 
-  AdminReply.Health health(ReplicationPolicy policy, Set<Long> leaderless) {
+  AdminReply.Health health(ReplicationPolicy policy, Leaderless leaderless) {
     // First, since a presumption may run out while a large cluster's ranges are checked.
-    boolean stale = isStale();
+    boolean stale = isStale() || !leaderless.askedAboutAll();
     List<Member> staying =
         state.members().stream().filter(listed -> !listed.draining()).map(Listed::member).toList();
     NodeReports reports = reports();
@@ -131,7 +142,7 @@ record DirectoryQueries(
         .forEach(node -> roomCheck.up(node, liveness.report(node)));
     List<RangeDescriptor> ranges = listedGroups();
     AdminReply.Health health =
-        new HealthCheck(reports, new FailureDomains(staying), leaderless)
+        new HealthCheck(reports, new FailureDomains(staying), leaderless.found())
             .health(
                 state.names().size(),
                 withReported(ranges, reports),

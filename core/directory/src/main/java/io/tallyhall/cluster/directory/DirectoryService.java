@@ -46,6 +46,12 @@ public final class DirectoryService {
 
   private static final long ABSENT_GAP_MILLIS = 1_000;
 
+  /**
+   * A large cluster's directory rides out a stall this long. No request waits for it, and a new
+   * leader knows little until every node has reported.
+   */
+  private static final int PATIENCE_MILLIS = 3_000;
+
   private final ReplicaHost host;
   private final AddressBook book;
   private final RouteCache routes;
@@ -125,10 +131,18 @@ public final class DirectoryService {
     rpc.serve(
         ABSENT,
         absent -> {
-          liveness.hearOfAbsent(absent.ids());
+          DirectoryState state = state();
+          if (state != null) {
+            liveness.hearOfAbsent(absent.ids(), state);
+          }
           return RpcMethod.NOTHING;
         });
     environment.timers().every(ABSENT_GAP_MILLIS, () -> tellWhoIsAbsent(rpc));
+    environment
+        .timers()
+        .every(
+            ABSENT_GAP_MILLIS,
+            () -> host.setDirectoryPatience(client.isRelayed() ? PATIENCE_MILLIS : 0));
   }
 
   /** Or the dead would count as up again after each election, until a whole round of reports. */

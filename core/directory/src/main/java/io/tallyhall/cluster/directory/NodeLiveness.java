@@ -58,13 +58,24 @@ final class NodeLiveness {
   /** The directory may have needed an election before it could miss anybody. */
   private static final long NOTICE_MILLIS = 4_000;
 
+  /** The way that stands for all reports, through any relay or none. */
+  private static final long ANY_WAY = Peers.NOBODY;
+
   /**
-   * @param relay the one that passed it on in a batch, or nobody
+   * When a node's silence began, by the clock and by the {@link Listening} to its way and to all.
+   */
+  private record Silence(long sinceMillis, long way, long wayOpenMillis, long anyOpenMillis) {}
+
+  /**
    * @param toldToDrain the reply to this report says so
    * @param knowsOfDrain so did the reply to the one before
    */
   private record Received(
-      Report report, long atMillis, long relay, boolean toldToDrain, boolean knowsOfDrain) {}
+      Report report, Silence silence, boolean toldToDrain, boolean knowsOfDrain) {
+    long atMillis() {
+      return silence.sinceMillis();
+    }
+  }
 
   private record Named(RangeLoad load, long byNode, long atMillis) {}
 
@@ -76,8 +87,7 @@ final class NodeLiveness {
   private final Set<Long> missedByAPeer = new HashSet<>();
 
   private final Map<Long, Named> lastNamed = new HashMap<>();
-  private final Map<Long, List<Member>> relaysGiven = new HashMap<>();
-  private final Map<Long, Long> lastBatchMillis = new HashMap<>();
+  private final Listening listening = new Listening();
   private final List<Member> absent = new ArrayList<>();
   private Set<Long> absentByLastLeader = Set.of();
   private long toldOfAbsentMillis;
@@ -88,6 +98,7 @@ final class NodeLiveness {
   private double meanCost;
   private int members;
   private int nodes;
+  private int down;
   private long sinceMillis;
   private long lastReportMillis;
   private long surveyedMillis;
@@ -119,6 +130,7 @@ final class NodeLiveness {
     reports.clear();
     missedByAPeer.clear();
     lastNamed.clear();
+    listening.forget(_ -> true);
     sinceMillis = clock.monotonicMillis();
     lastReportMillis = sinceMillis;
   }
@@ -137,11 +149,16 @@ final class NodeLiveness {
     Listed listed = state.listed(node);
     boolean drains = listed != null && listed.draining();
     boolean knows = drains && before != null && before.toldToDrain();
-    reports.put(node, new Received(report.spelledOut(), now, relay, drains, knows));
-    if (relay != Peers.NOBODY) {
-      lastBatchMillis.put(relay, now);
-    }
-    missedByAPeer.addAll(report.silent());
+    listening.heard(ANY_WAY, now);
+    listening.heard(relay == Peers.NOBODY ? node : relay, now);
+    // A node that has used a spare goes back to its own relay.
+    long way = relays.relayOf(node) == node ? ANY_WAY : relays.relayOf(node);
+    var silence = new Silence(now, way, listening.openMillis(way), listening.openMillis(ANY_WAY));
+    reports.put(node, new Received(report.spelledOut(), silence, drains, knows));
+    // A relay that falls behind misses just those peers whose reports it holds up.
+    report.silent().stream()
+        .filter(peer -> relays.relayOf(peer) != node)
+        .forEach(missedByAPeer::add);
     missedByAPeer.remove(node);
     if (now - surveyedMillis >= SURVEY_MILLIS || (before == null && members <= NODES_PER_RELAY)) {
       surveyedMillis = now;
@@ -149,15 +166,20 @@ final class NodeLiveness {
     }
   }
 
-  void hearOfAbsent(List<Long> nodes) {
+  /** The leader has just heard all the others, so a follower counts their silence from now. */
+  void hearOfAbsent(List<Long> nodes, DirectoryState state) {
     absentByLastLeader = Set.copyOf(nodes);
     toldOfAbsentMillis = clock.monotonicMillis();
+    if (!state.isLeading()) {
+      restart();
+      survey(state);
+    }
   }
 
   /** Null if it is overdue. */
   @Nullable Report report(long node) {
     Received received = reports.get(node);
-    return received == null || isOverdue(node, received) ? null : received.report();
+    return received == null || isOverdue(node, received.silence()) ? null : received.report();
   }
 
   /** Whether its last report came after it had been told to drain. */
@@ -185,7 +207,7 @@ final class NodeLiveness {
     long now = clock.monotonicMillis();
     boolean wasAbsent =
         absentByLastLeader.contains(node) && now - toldOfAbsentMillis < ABSENCE_BELIEVED_MILLIS;
-    return !wasAbsent && now - sinceMillis <= overdueMillis(node);
+    return !wasAbsent && !isOverdue(node, new Silence(sinceMillis, relays.relayOf(node), 0, 0));
   }
 
   /** Whether that member counts as up only because its report cannot be expected yet. */
@@ -194,11 +216,7 @@ final class NodeLiveness {
   }
 
   @Nullable List<Member> relaysFor(long node) {
-    List<Member> given = relays.of(node);
-    if (given != null) {
-      relaysGiven.put(node, given);
-    }
-    return given;
+    return relays.of(node);
   }
 
   /** Whether its silence may be that of its relay, which it has not had the time to go round. */
@@ -206,7 +224,7 @@ final class NodeLiveness {
     Received last = reports.get(node);
     return last != null
         && clock.monotonicMillis() - last.atMillis() > overdueMillis()
-        && !isOverdue(node, last);
+        && !isOverdue(node, last.silence());
   }
 
   /** Now and then, one member whose report is overdue. */
@@ -234,7 +252,7 @@ final class NodeLiveness {
       }
     }
     return new PeerLoads.Overview(
-        nodes, outageMillis(), meanLed, meanApplied, meanCost, List.copyOf(sample), gone);
+        nodes, down, outageMillis(), meanLed, meanApplied, meanCost, List.copyOf(sample), gone);
   }
 
   private long outageMillis() {
@@ -260,26 +278,18 @@ final class NodeLiveness {
    * A node's silence counts only while the way of its reports is known to be open. Or a stall of
    * one relay, or of this node, would look like an outage. A peer's word needs no such proof.
    */
-  private boolean isOverdue(long node, Received last) {
-    long silence = clock.monotonicMillis() - last.atMillis();
-    if (silence <= overdueMillis(node)) {
+  private boolean isOverdue(long node, Silence silence) {
+    long millis = clock.monotonicMillis() - silence.sinceMillis();
+    if (millis <= overdueMillis(node)) {
       return false;
-    } else if (!hasRelays() || silence > LONGEST_DETOUR_MILLIS + 2 * overdueMillis()) {
+    } else if (!hasRelays() || millis > LONGEST_DETOUR_MILLIS + 2 * overdueMillis()) {
       return true;
     }
-    long openUntilMillis =
-        missedByAPeer.contains(node) ? lastReportMillis : relayHeardMillis(node, last);
-    return openUntilMillis - last.atMillis() > overdueMillis(node);
-  }
-
-  private long relayHeardMillis(long node, Received last) {
-    List<Member> given = relaysGiven.getOrDefault(node, List.of());
-    long relay =
-        last.relay() != Peers.NOBODY || given.isEmpty() ? last.relay() : given.getFirst().id();
-    Received own = reports.get(relay);
-    return own == null || relay == node
-        ? lastReportMillis
-        : Math.max(own.atMillis(), lastBatchMillis.getOrDefault(relay, own.atMillis()));
+    long openMillis =
+        missedByAPeer.contains(node)
+            ? listening.openMillis(ANY_WAY) - silence.anyOpenMillis()
+            : listening.openMillis(silence.way()) - silence.wayOpenMillis();
+    return openMillis > overdueMillis(node);
   }
 
   private long overdueMillis() {
@@ -303,8 +313,7 @@ final class NodeLiveness {
       lastNamed.keySet().removeIf(group -> state.ranges().get(group) == null);
     }
     reports.keySet().removeIf(node -> state.listed(node) == null);
-    relaysGiven.keySet().retainAll(reports.keySet());
-    lastBatchMillis.keySet().retainAll(reports.keySet());
+    listening.forget(way -> way != ANY_WAY && state.listed(way) == null);
     missedByAPeer.removeIf(node -> state.listed(node) == null);
     RangeDescriptor directory = state.ranges().get(Groups.DIRECTORY);
     List<Long> replicas = directory == null ? List.of() : directory.nodes();
@@ -329,11 +338,15 @@ final class NodeLiveness {
         applied += report.load().applied();
         cost += report.load().cost();
         serving += listed.draining() ? 0 : 1;
-        if (report.load().open() && !listed.draining()) {
+        boolean isSetApart =
+            replicas.contains(listed.member().id())
+                && DirectoryProtocol.takesTheWhole(listed.member(), nodes);
+        if (report.load().open() && !listed.draining() && !isSetApart) {
           open.add(new MemberLoad(listed.member(), report.load()));
         }
       }
     }
+    down = (int) absent.stream().map(Member::name).distinct().count();
     noteOutage(state);
     open.sort(Comparator.comparingDouble(peer -> peer.load().fullnessWithStandby()));
     lightestFirst = open;

@@ -56,6 +56,7 @@ final class Relay {
   private @Nullable Batch batch;
   private long replica = Peers.NOBODY;
   private int misses;
+  private boolean isPublishing;
 
   Relay(
       Timers timers,
@@ -88,16 +89,18 @@ final class Relay {
   }
 
   void change(Proposal proposal, int hops, Consumer<@Nullable Outcome> reply) {
-    if (routeCache == null
+    if (hops > 0
+        || !directory.mayBeTakenForARelay()
         || !(proposal.change() instanceof DirectoryCommand.Publish(List<RangeDescriptor> ranges))) {
       directory.passOn(DirectoryProtocol.CHANGE, proposal, hops, reply);
       return;
     }
-    routeCache.learn(new RangePage(ranges, proposal.members()));
+    if (routeCache != null) {
+      routeCache.learn(new RangePage(ranges, proposal.members()));
+    }
     if (batch == null) {
-      Batch next = new Batch(new ArrayList<>(), new LinkedHashSet<>(), new ArrayList<>());
-      batch = next;
-      timers.after(GATHER_MILLIS, () -> publish(next));
+      batch = new Batch(new ArrayList<>(), new LinkedHashSet<>(), new ArrayList<>());
+      publishSoon();
     }
     if (batch.ranges().size() >= DirectoryProtocol.PAGE) {
       reply.accept(null);
@@ -108,6 +111,15 @@ final class Relay {
     }
   }
 
+  /** One batch at a time, or the retries of late ones would keep the directory behind. */
+  private void publishSoon() {
+    Batch next = batch;
+    if (next != null && !isPublishing) {
+      isPublishing = true;
+      timers.after(GATHER_MILLIS, () -> publish(next));
+    }
+  }
+
   private void publish(Batch gathered) {
     batch = null;
     directory.passOn(
@@ -115,7 +127,11 @@ final class Relay {
         new Proposal(
             new DirectoryCommand.Publish(gathered.ranges()), List.copyOf(gathered.members())),
         0,
-        outcome -> gathered.replies().forEach(reply -> reply.accept(outcome)));
+        outcome -> {
+          isPublishing = false;
+          publishSoon();
+          gathered.replies().forEach(reply -> reply.accept(outcome));
+        });
   }
 
   /** Few misses reach the directory, since the cache will soon have their answers. */
@@ -125,7 +141,7 @@ final class Relay {
       Q question,
       int hops,
       Consumer<@Nullable RangePage> reply) {
-    if (known != null || (directory.isRelay() && misses >= MISSES_AT_ONCE)) {
+    if (known != null || (directory.mayBeTakenForARelay() && misses >= MISSES_AT_ONCE)) {
       reply.accept(known);
       return;
     }

@@ -3,6 +3,7 @@ package io.tallyhall.cluster.directory;
 import static io.tallyhall.cluster.directory.DirectoryProtocol.NODES_PER_RELAY;
 
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.platform.Peers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -45,6 +46,12 @@ final class Relays {
       }
       byBlock.add(relay.orElse(block.getFirst()));
     }
+  }
+
+  /** Nobody, if it has none. */
+  long relayOf(long node) {
+    Integer place = places.get(node);
+    return place == null ? Peers.NOBODY : byBlock.get(place / NODES_PER_RELAY).id();
   }
 
   /** Its own relay, then spares; null if it should keep those that it has. */

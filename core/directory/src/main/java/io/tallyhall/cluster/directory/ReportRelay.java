@@ -37,7 +37,7 @@ final class ReportRelay {
   }
 
   void pass(Report report, int hops, Consumer<@Nullable ReportReply> reply) {
-    if (hops > 0 || !directory.isRelay() || !rpc.allReadFormat6()) {
+    if (hops > 0 || !directory.mayBeTakenForARelay() || !rpc.allReadFormat6()) {
       directory.passOn(DirectoryProtocol.REPORT, report, hops, reply);
     } else if (byNode.size() >= DirectoryProtocol.PAGE) {
       reply.accept(null);

@@ -15,6 +15,7 @@ import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.Groups;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -214,11 +215,15 @@ public final class RouteFinder {
         || book.silenceMillis(node) < freshMillis;
   }
 
-  /** A node's peers may share all their ranges with it, and so lack the same routes. */
+  /**
+   * A node's peers may share all their ranges with it, and so lack the same routes. Every node
+   * knows the directory's replicas, whom all the callers of a late relay would dial.
+   */
   private Stream<Long> informants(Position position) {
     return routes.owner(position) != null
         ? replicas.peers().stream()
         : routes.all().stream()
+            .filter(range -> range.group() != Groups.DIRECTORY || !directory.isRelayed())
             .flatMap(range -> range.voters().stream())
             .distinct()
             .filter(node -> node != book.selfId());

@@ -126,6 +126,10 @@ public final class ClusterListings {
     return peerLoads.overview().members();
   }
 
+  int lastCountOfDown() {
+    return peerLoads.overview().down();
+  }
+
   /**
    * This node and those that its routes name; of two with one name and lane, the one heard last.
    */

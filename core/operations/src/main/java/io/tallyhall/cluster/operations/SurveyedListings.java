@@ -10,12 +10,14 @@ import io.tallyhall.cluster.directory.LeaderInquiry;
 import io.tallyhall.cluster.directory.NodeReports;
 import io.tallyhall.cluster.directory.RoomCheck;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.AsyncSteps;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.Groups;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -41,6 +43,11 @@ public final class SurveyedListings {
    */
   static final int MAX_ASKED = 128;
 
+  /** A larger cluster's status takes no longer than these two, however late its nodes answer. */
+  private static final long DIRECTORY_MILLIS = 3_500;
+
+  private static final long PEERS_MILLIS = 1_000;
+
   private static final AdminReply.Wait UNHEARD_DIRECTORY =
       new AdminReply.Wait(
           Groups.DIRECTORY,
@@ -48,6 +55,7 @@ public final class SurveyedListings {
           List.of(),
           null);
 
+  private final Timers timers;
   private final AddressBook book;
   private final RpcEndpoint rpc;
   private final LocalReplicas replicas;
@@ -57,12 +65,14 @@ public final class SurveyedListings {
   private final ReplicationPolicy policy;
 
   public SurveyedListings(
+      Timers timers,
       AddressBook book,
       RpcEndpoint rpc,
       LocalReplicas replicas,
       RouteCache routes,
       ClusterListings listings,
       ReplicationPolicy policy) {
+    this.timers = timers;
     this.book = book;
     this.rpc = rpc;
     this.replicas = replicas;
@@ -130,23 +140,49 @@ public final class SurveyedListings {
   }
 
   void health(Consumer<AdminReply> reply) {
-    listings.health(
-        listed -> {
-          if (listed != null && !listed.stale()) {
-            reply.accept(listed);
-          } else if (listed == null) {
-            peerRoutes.fill(Bounds.ALL, () -> surveyHealth(listings.knownMembers(), null, reply));
-          } else if (listed.nodes() > MAX_ASKED && listed.directoryLeader() != null) {
-            reply.accept(listed.unconfirmed(true));
-          } else if (listed.nodes() > MAX_ASKED) {
-            surveyHealth(listings.knownMembers(), listed, reply);
-          } else {
-            // Listing the ranges brings this node's routes up to date.
-            listings.ranges(
-                Bounds.ALL,
-                _ -> listings.nodes(nodes -> surveyHealth(membersOf(nodes), listed, reply)));
-          }
-        });
+    if (listings.lastCountOfMembers() <= MAX_ASKED) {
+      listings.health(listed -> confirm(listed, reply));
+      return;
+    }
+    AdminReply.Health lastHeard = lastHeardHealth();
+    AsyncSteps.within(
+        timers,
+        DIRECTORY_MILLIS,
+        done -> listings.health(listed -> done.accept(listed == null ? lastHeard : listed)),
+        lastHeard,
+        listed -> confirm(listed, reply));
+  }
+
+  private void confirm(AdminReply.@Nullable Health listed, Consumer<AdminReply> reply) {
+    if (listed == null) {
+      peerRoutes.fill(Bounds.ALL, () -> surveyHealth(listings.knownMembers(), null, reply));
+    } else if (!listed.stale()) {
+      reply.accept(listed);
+    } else if (listed.nodes() <= MAX_ASKED) {
+      // Listing the ranges brings this node's routes up to date.
+      listings.ranges(
+          Bounds.ALL, _ -> listings.nodes(nodes -> surveyHealth(membersOf(nodes), listed, reply)));
+    } else if (listed.directoryLeader() != null) {
+      reply.accept(listed.unconfirmed(true));
+    } else {
+      AsyncSteps.within(
+          timers,
+          PEERS_MILLIS,
+          done -> surveyHealth(listings.knownMembers(), listed, done),
+          listed.unconfirmed(true),
+          reply);
+    }
+  }
+
+  /** The counts of nodes that came with the last reply to this node's reports. */
+  private AdminReply.Health lastHeardHealth() {
+    int nodes = listings.lastCountOfMembers();
+    int up = nodes - listings.lastCountOfDown();
+    int ranges = Math.max(1, routes.within(Bounds.ALL, Integer.MAX_VALUE).size());
+    List<AdminReply.Wait> waits = List.of(UNHEARD_DIRECTORY);
+    return new AdminReply.Health(
+        nodes, up, ranges, 0, false, 0, 0, 0, null, waits, List.of(), List.of(), List.of(),
+        List.of());
   }
 
   private void surveyHealth(

@@ -4,6 +4,7 @@ import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
 import io.tallyhall.cluster.load.Traffic;
 import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -195,7 +196,8 @@ public final class Offers {
   }
 
   private boolean hasSpace(long giver, Offer offer) {
-    if (offer.replica() && site.host().room().hasRefusedCopy(offer.group())) {
+    if ((site.isSetApart() && offer.group() != Groups.DIRECTORY)
+        || (offer.replica() && site.host().room().hasRefusedCopy(offer.group()))) {
       return false;
     }
     if (site.replicas().view(offer.group()) == null && !offer.leavesRoomOn(site.meter().actual())) {

@@ -1,6 +1,7 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.clock.MajorityClock;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
@@ -10,6 +11,7 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.Set;
@@ -31,6 +33,12 @@ public record Site(
   /** Whether that node, which may be this one, takes replicas only as repairs. */
   boolean standsIn(long node) {
     return node == book.selfId() ? meter.actual().standsIn() : peerLoads.standsIn(node);
+  }
+
+  /** Whether this node is set apart for the directory, and so should have no range. */
+  boolean isSetApart() {
+    return replicas.view(Groups.DIRECTORY) != null
+        && DirectoryProtocol.takesTheWhole(book.self(), peerLoads.overview().members());
   }
 
   /** Whether that move would give doubtful clocks most of the group's votes. */

@@ -257,6 +257,11 @@ public final class ReplicaHost {
     replicas.noteCallsWait(wait);
   }
 
+  /** The directory holds no election over a shorter silence. A reset connection still ends it. */
+  public void setDirectoryPatience(int millis) {
+    replicas.setDirectoryPatience(millis);
+  }
+
   /** Ends a turn: steps, and starts the log's sync. */
   public void flush() {
     replicas.witness().heedTheNode();
