@@ -79,7 +79,7 @@ These are **modelled**, in `OverloadTest`.
 
 - **A program that repeats `charge`** never drained a backlog of 5 s on a node of 1,250 calls a second. Remembering each key's first try did not end that by itself: 200 least windows held 320 ms of work, and refusals took 40% of the node.
   A place that rests after a refusal gave a worst p99 of 17.7 s. Keeping the place of a call that is 5 s old gave 14.1 s, against a deadline of 15.
-- **A slow node with slow followers** never drained either, even with no new calls. Its least credit of 1,024 calls made each trip longer than the timeout, and no poll was in time. That credit now shrinks while calls queue for 45% of their timeout, and the backlog is gone in 9 s.
+- **A slow node with slow followers** never drained either, even with no new calls. Its least credit of 1,024 calls made each trip longer than the timeout, and no poll was in time. That credit now shrinks while calls queue for 45% of their timeout, and the backlog is gone in about 10 s.
   Sending decided resends newest first, or into a third of the window, changed nothing. Bounding that credit by the timeout outright would bring back the [starved node's collapse](checks-of-0.8-tail.md#the-windows-of-a-starved-node-shrank-to-nothing).
 
 ## The judge

@@ -22,10 +22,10 @@ class Rig:
         self.nodes = Nodes(["http://a", "http://b"])
         self.batcher = Batcher(self.nodes, timeout)
 
-    def charge(self, workspace: str, *keys: str) -> list[Future[Answer]]:
+    def charge(self, workspace: str, *keys: str, op: str = "charge") -> list[Future[Answer]]:
         answers = []
         for key in keys:
-            call = Call("charge", "POST", (), {"workspace": workspace, "key": key})
+            call = Call(op, "POST", (), {"workspace": workspace, "key": key})
             deadline = self.now + self.timeout
             attempt = Attempt(call, json.dumps(call.body), {}, deadline - 0.01, deadline, False)
             attempt.waiter = answer = Future[Answer]()
@@ -76,6 +76,14 @@ def test_another_workspace_does_not_pause(monkeypatch: pytest.MonkeyPatch) -> No
     batch = rig.sent()
     assert [entry.call.key for entry in batch.entries] == ["a", "b", "c"]
     assert "Tallyhall-Paced" not in batch.headers
+
+
+@pytest.mark.parametrize("op", ["report", "extend", "release", "commit"])
+def test_nor_does_a_call_about_a_hold(monkeypatch: pytest.MonkeyPatch, op: str) -> None:
+    rig = Rig(monkeypatch)
+    rig.hear_full()
+    rig.charge("hot", "held", op=op)
+    assert "Tallyhall-Paced" not in rig.sent().headers
 
 
 def test_the_pace_ends_once_a_node_does_not_say_so(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -28,9 +28,9 @@ async function refusedOnce(t, timeoutMs = 100) {
       sent.push({ ...request, keys, refuse });
     });
   const batcher = new Batcher(nodes, { exchange, headers: {}, logins: new Map() }, timeoutMs);
-  const charge = (workspace, ...keys) => {
+  const send = (op, workspace, ...keys) => {
     for (const key of keys) {
-      const call = { op: "charge", method: "POST", body: { workspace, key } };
+      const call = { op, method: "POST", body: { workspace, key } };
       const times = { sendBy: now + timeoutMs - 10, deadline: now + timeoutMs, timeouts: 0 };
       const end = ({ status }) => {
         heard[key] = status;
@@ -39,6 +39,7 @@ async function refusedOnce(t, timeoutMs = 100) {
     }
     return new Promise(setImmediate);
   };
+  const charge = (...named) => send("charge", ...named);
   const pass = (ms) => {
     now += ms;
     t.mock.timers.tick(ms);
@@ -46,7 +47,7 @@ async function refusedOnce(t, timeoutMs = 100) {
   await charge("hot", "first");
   await sent.pop().refuse("2");
   assert.equal(heard.first, "busy");
-  return { nodes, sent, heard, charge, pass };
+  return { nodes, sent, heard, send, charge, pass };
 }
 
 test("a refused workspace pauses, and then sends its newest calls one batch at a time", async (t) => {
@@ -72,6 +73,14 @@ test("another workspace does not pause", async (t) => {
     [["a", "b", "c"], undefined],
   );
 });
+
+for (const op of ["report", "extend", "release", "commit"]) {
+  test(`nor does a hold's ${op}`, async (t) => {
+    const { sent, send } = await refusedOnce(t);
+    await send(op, "hot", "held");
+    assert.deepEqual([sent[0].keys, sent[0].headers["tallyhall-paced"]], [["held"], undefined]);
+  });
+}
 
 test("the pace ends once a node does not say so", async (t) => {
   const { sent, charge, pass } = await refusedOnce(t);

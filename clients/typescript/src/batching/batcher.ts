@@ -12,6 +12,8 @@ const MAX_BATCH_SIZE = 500;
 const MAX_UNSENT = 500_000;
 const ROUND_TRIPS_REMEMBERED = 8;
 const PROBE_MS = 2_000;
+/** A pause could outlast a hold, and a node refuses these last. */
+const NEVER_PACED = ["report", "extend", "release", "commit"];
 
 /** Looking for expired attempts visits them all, so it is done less often when there are many. */
 const SWEEP_MS = 25;
@@ -58,7 +60,10 @@ export class Batcher {
     const { call } = attempt;
     const { workspaces } = this.#pace;
     const isPaced =
-      workspaces.size > 0 && isDecision(call) && workspaces.has(String(workspaceOf(call)));
+      workspaces.size > 0 &&
+      isDecision(call) &&
+      !NEVER_PACED.includes(call.op) &&
+      workspaces.has(String(workspaceOf(call)));
     if (this.#clientTimeoutMs < SHORT_TIMEOUT_MS && (isPaced || this.#underWay.size > 0)) {
       // An answer that comes too late is work lost, which would keep the next one late too.
       const mostMs = (attempt.deadline - performance.now()) * 0.75;

@@ -15,6 +15,8 @@ from tallyhall._replies import NETWORK_ERRORS
 MAX_BATCH_SIZE = 500
 MAX_UNSENT = 500_000
 _ROUND_TRIPS_REMEMBERED = 8
+# A pause could outlast a hold, and a node refuses these last.
+_NEVER_PACED = ("report", "extend", "release", "commit")
 
 # Looking for expired attempts visits them all, so it is done less often when there are many.
 _SWEEP_SECONDS = 0.025
@@ -49,7 +51,8 @@ class Batcher:
 
     def add(self, attempt: Attempt) -> None:
         call = attempt.call
-        is_paced = call.is_decision and workspace_of(call) in self._pace.workspaces
+        is_paced = call.is_decision and call.op not in _NEVER_PACED
+        is_paced &= workspace_of(call) in self._pace.workspaces
         if self._client_timeout < SHORT_TIMEOUT and (is_paced or self._under_way):
             # An answer that comes too late is work lost, which would keep the next one late too.
             left = attempt.deadline - time.monotonic()

@@ -76,6 +76,11 @@ final class Call {
     return listener.wantsResends() ? NANOSECONDS.toMillis(deadlineNanos - nowNanos) : 0;
   }
 
+  /** Its caller is of the kind that hangs up and resends by itself, and seems to have done so. */
+  boolean seemsAbandoned() {
+    return attemptMs < Resender.ATTEMPT_TIMEOUT_MS && !listener.isAwaited();
+  }
+
   boolean hasEnded() {
     return ended;
   }

@@ -27,6 +27,11 @@ public final class Resender {
     /** Just before a call in doubt ends {@code unknown}: how a later attempt was refused. */
     default void refusedInDoubt(Answer refusal) {}
 
+    /** False once its caller seems to have hung up. It may still read, and so gets its answer. */
+    default boolean isAwaited() {
+      return true;
+    }
+
     /** Once this is false, no further attempt is made. */
     default boolean wantsResends() {
       return true;
@@ -125,7 +130,7 @@ public final class Resender {
   /**
    * The same for a caller that may hang up after {@code patienceMs} and resend, unless that is 0.
    * Its attempts are those of {@link Router#attempt}, and are repeated while it {@link
-   * Listener#wantsResends}.
+   * Listener#isAwaited}.
    */
   public void forward(
       Request request, Position position, long timeoutMs, long patienceMs, Listener done) {
@@ -239,7 +244,11 @@ public final class Resender {
   }
 
   private void resend(Call call, Answer.Retry retry) {
-    if (retry.status() == Status.UNKNOWN) {
+    if (call.seemsAbandoned()) {
+      call.turnedAway(retry);
+      call.giveUp();
+      return;
+    } else if (retry.status() == Status.UNKNOWN) {
       dispatchAfter(call, call.resentInDoubt ? backoff.pauseNanos(retry, call.pauses++) : 0);
       call.resentInDoubt = true;
       return;
@@ -273,7 +282,7 @@ public final class Resender {
   /** One attempt of a call. An overdue one is replaced, but its decision still counts. */
   private final class CallAttempt implements AttemptListener, TicketWait.Sender {
     private final Call call;
-    private final Gates.@Nullable Gate from;
+    private Gates.@Nullable Gate from;
     private final long remainingAtStartMs;
     private boolean replaced;
 
@@ -291,8 +300,15 @@ public final class Resender {
 
     @Override
     public void overdue() {
-      goOnAfter(Router.unknown("the answer is overdue"));
-      replaced = true;
+      Answer overdue = Router.unknown("the answer is overdue");
+      if (!call.seemsAbandoned()) {
+        goOnAfter(overdue);
+        replaced = true;
+      } else {
+        // It keeps only the room that no other attempt wants.
+        byTheDeadline(call, Long.MAX_VALUE, call::giveUp);
+        tellTheGate(overdue);
+      }
     }
 
     @Override
@@ -320,8 +336,14 @@ public final class Resender {
       if (!call.hasEnded() && !call.isRejected() && !replaced) {
         resend(call, (Answer.Retry) answer);
       }
-      if (from != null && !replaced) {
-        from.heard(answer);
+      tellTheGate(answer);
+    }
+
+    private void tellTheGate(Answer answer) {
+      Gates.Gate gate = from;
+      from = null;
+      if (gate != null) {
+        gate.heard(answer);
       }
     }
 

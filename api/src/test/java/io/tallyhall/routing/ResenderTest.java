@@ -49,6 +49,34 @@ class ResenderTest {
   private final RoutingFixture stage = RoutingFixture.ledByA();
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCallerThatSeemsGoneStillHearsWhatComesInTwoSeconds(boolean isDecided) {
+    Request charge = RoutingFixture.charge("k");
+    var halfClosed =
+        new Resender.Listener() {
+          @Override
+          public void ended(Answer answer, boolean resent) {
+            stage.answers.add(answer);
+          }
+
+          @Override
+          public boolean isAwaited() {
+            return false;
+          }
+        };
+    stage.resender.forward(charge, charge.position(), 2_000, 100, halfClosed);
+    stage.pass(1_900);
+    assertThat(stage.sent).hasSize(1);
+    assertThat(stage.answers).isEmpty();
+
+    if (isDecided) {
+      stage.answerNext(ALLOWED);
+    }
+    stage.pass(150);
+    assertThat(stage.statuses()).containsExactly(isDecided ? Status.ALLOWED : Status.UNKNOWN);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"MOVING", "BUSY"})
   void aCallWhoseEveryAttemptWasRefusedSaysSo(Status status) {
     stage.call("k", 100);

@@ -226,7 +226,7 @@ public final class Gateways {
     }
 
     @Override
-    protected boolean isAwaited() {
+    public boolean isAwaited() {
       return wanted.getAsBoolean();
     }
 

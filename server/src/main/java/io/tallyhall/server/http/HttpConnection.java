@@ -43,6 +43,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private static final int MAX_PIPELINED_BYTES = 128 << 10;
 
+  /** A caller whose side ends sooner after its request has not given up. */
+  private static final long LEAST_TIMEOUT_NANOS = 15_000_000;
+
   private static final int CHECK_SECONDS = 2;
   private static final int MAX_SENDING_SECONDS = 10;
 
@@ -136,7 +139,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   /** A caller that has closed its sending side still gets the answers to what it sent. */
   private void inputEnded() {
-    if (!unanswered.isEmpty() && forwarder.intake().isFullOfUnnamed()) {
+    if (!unanswered.isEmpty() && Sockets.sinceLastDataNanos(channel) < LEAST_TIMEOUT_NANOS) {
+      unanswered.forEach(HttpExchange::callerOnlyReads);
+    } else if (!unanswered.isEmpty() && forwarder.intake().isFullOfUnnamed()) {
       AcceptQueue.lost(channel);
     }
     if ((unanswered.isEmpty() && !hasAnswered) || ((DuplexChannel) channel).isOutputShutdown()) {

@@ -71,7 +71,7 @@ public final class BatchingCaller implements Caller {
     this.timeoutMs = timeoutMs;
     http.nameTimeout(timeoutMs);
     Attempt attempt = Attempt.of(request, timeoutMs, listener);
-    Window window = pace.holds(decide.workspace()) ? paced : usual;
+    Window window = pace.holds(decide.workspace()) && !decide.op().settles() ? paced : usual;
     window.add(decide, new Unsent(attempt, attempt.timeoutAt() - keptBackNanos(window.isPaced)));
   }
 

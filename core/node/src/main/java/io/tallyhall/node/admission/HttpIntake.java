@@ -293,7 +293,9 @@ public final class HttpIntake {
         !wasFull || !anyIsImpatient
             ? held.size()
             : bound.isSlow() ? 0 : LEAST_HELD_STARTS + underWay.total() / CALLS_PER_HELD_START;
+    // Their requests have given their memory back.
     held.removeIf(call -> !call.isAwaited() && expired.add(call));
+    expired.addAll(patient.takeIf(call -> !call.isAwaited()));
   }
 
   private boolean mayStart(Call call) {

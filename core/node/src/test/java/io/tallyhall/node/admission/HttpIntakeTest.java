@@ -92,6 +92,18 @@ class HttpIntakeTest {
   }
 
   @Test
+  void callsWhoseCallersHaveGoneDoNotKeepWaiting() {
+    var _ = new Callers("hot", TIMEOUT_MS, 1);
+    Callers aborted = new Callers("hot", PATIENT_MS, 10 * CAPACITY);
+    aborted.hangsUp = true;
+    isFrozen = true;
+    run(500);
+    aborted.perMs = 0;
+    run(200);
+    assertThat(aborted.refused + intake.underWay()).isGreaterThanOrEqualTo(500 * 10 * CAPACITY);
+  }
+
+  @Test
   void patientCallersAloneAreNeverHeldBack() {
     Callers patient = new Callers("hot", HttpIntake.UNNAMED, CAPACITY + 1);
     settleAndRun();

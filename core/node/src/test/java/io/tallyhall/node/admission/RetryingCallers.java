@@ -184,7 +184,6 @@ final class RetryingCallers {
 
     private final class Forwarded extends HttpIntake.Call implements Resender.Listener {
       private final Attempt attempt;
-      private boolean endsWithItsCaller;
 
       Forwarded(Attempt attempt) {
         super(RetryingCallers.Call.this.request, HttpIntake.Arrival.PLAIN);
@@ -192,13 +191,12 @@ final class RetryingCallers {
       }
 
       @Override
-      protected boolean isAwaited() {
+      public boolean isAwaited() {
         return !attempt.over;
       }
 
       @Override
       protected void start(long waitedMs, int patienceMs) {
-        endsWithItsCaller = patienceMs > 0;
         resenders.get(caller).forward(request, position, FORWARDED_MS - waitedMs, patienceMs, this);
       }
 
@@ -211,11 +209,6 @@ final class RetryingCallers {
       public void ended(Answer answer, boolean resent) {
         intakeOf(caller).ended(this, answer);
         attempt.answered(answer);
-      }
-
-      @Override
-      public boolean wantsResends() {
-        return !endsWithItsCaller || isAwaited();
       }
     }
 
