@@ -8,8 +8,6 @@
 
 **Fix.** It answers a suspension first. If a hard limit of the workspace resets later than the subject's, the check goes on to home with the denial in its offset (`DeniedCheck`), and home names whichever resets last. Routers pass an offset on unread, so the clients of 0.8.0 need no change.
 
-**Cost.** Such a denied check takes the second hop that an allowed one takes.
-
-**Left.** A *charge* in a split workspace can still name the subject's limit in the moment before its range has heard that the month is used up.
+**Cost.** Such a denied check waits for home's word, [but not for long](denial-waits-for-an-absent-range.md). A charge had [the same fault](denial-names-limit-that-resets-first.md).
 
 **Tests.** `DenyingLimitTest.aCheckThatASubjectHasNoRoomForNamesWhatAChargeWould`, and `check-names-limit-that-resets-first.py`.

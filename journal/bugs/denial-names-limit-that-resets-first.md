@@ -8,6 +8,6 @@
 
 **Fix.** From format 9 a denial stands only once the room of every hard limit that resets later is known (`ClaimJudge.namingTheLastToReset`). Otherwise the call becomes a claim. If its subject or member has denied it, the claim says so. Home then pays nothing, and only chooses the limit to name.
 
-**Cost.** Such a denial takes a claim, as an allowed call of that amount would, and so it is not decided while home is away. Nothing changes for a single limit, or while the range's own share of the later limit covers the amount.
+**Cost.** At first each such denial took a claim, and [was not decided while home was away](denial-waits-for-an-absent-range.md). It now takes one only if home's pool lacks the amount too. Nothing changes for a single limit, or while the range's own share of the later limit covers the amount.
 
 **Test.** `DenyingLimitTest.aDenialWaitsToLearnWhetherALaterLimitIsFullToo`, and `split-denial-names-an-early-reset.py`.

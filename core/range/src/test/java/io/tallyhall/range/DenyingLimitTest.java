@@ -10,13 +10,16 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceEdit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +90,72 @@ class DenyingLimitTest {
 
     rig.settle();
     rig.assertSound();
+  }
+
+  /** Only a range's share of the month is too small, or the pool is and its count cannot end. */
+  @ParameterizedTest
+  @CsvSource({"0, 500", "3, 999", "0, 999"})
+  void aFullUserIsDeniedWhileAnotherRangeIsAway(int away, long amount) {
+    Rig rig = withAnHourlyLimitForEach();
+    decided(rig, Decide.charge(SHOP, rig.keyIn(3), tokens(1)).by(userIn(rig, 3)));
+    decided(rig, Decide.reserve(SHOP, rig.keyIn(3), tokens(1), 60_000).by(userIn(rig, 3)));
+    Rig.Range absent = rig.ranges.get(away);
+    absent.frozen = true;
+    rig.delivers = message -> !absent.bounds.contains(message.to());
+
+    for (int range = 0; range < 4; range++) {
+      if (range != away) {
+        Party user = userIn(rig, range);
+        Decide charge = Decide.charge(SHOP, rig.keyIn(range), tokens(amount));
+        Decide reserve = Decide.reserve(SHOP, rig.keyIn(range), tokens(amount), 1_000);
+        for (Decide call : List.of(charge, reserve, Decide.check(SHOP, tokens(amount)))) {
+          assertThat(rig.ask(call.by(user)))
+              .isInstanceOfSatisfying(
+                  Answer.Denied.class, it -> assertThat(it.limit()).isEqualTo("hour"));
+        }
+      }
+    }
+    absent.frozen = false;
+    rig.delivers = _ -> true;
+    rig.pass(1_000);
+    rig.assertSound();
+  }
+
+  @Test
+  void aFloodOfDenialsMakesNoClaims() {
+    Rig rig = withAnHourlyLimitForEach();
+    Party user = userIn(rig, 2);
+    rig.ranges.getFirst().frozen = true;
+    List<Rig.SentMessage> sent = new ArrayList<>();
+    rig.delivers = sent::add;
+
+    List<List<Answer>> answers =
+        IntStream.range(0, 200)
+            .mapToObj(i -> rig.send(Decide.charge(SHOP, rig.keyIn(2), tokens(11 + i)).by(user)))
+            .toList();
+    rig.settle();
+
+    assertThat(answers)
+        .allSatisfy(it -> assertThat(it).singleElement().isInstanceOf(Answer.Denied.class));
+    assertThat(rig.ranges.getFirst().log).isEmpty();
+    assertThat(sent).hasSizeLessThan(10);
+  }
+
+  private static Rig withAnHourlyLimitForEach() {
+    Rig rig = Rig.withLimit(1_000, 4);
+    LimitSpec hourly = LimitSpec.of("tokens", PeriodKind.HOUR).withPer(Per.SUBJECT);
+    decided(rig, new Request.PutLimit(SHOP, "hour", hourly, 10, null, 0));
+    rig.pass(1_000);
+    return rig;
+  }
+
+  private static Party userIn(Rig rig, int range) {
+    long workspace = Position.home(SHOP).workspace();
+    return IntStream.range(0, 1_000)
+        .mapToObj(i -> Party.of("user" + i))
+        .filter(it -> rig.ranges.get(range).bounds.contains(it.rowAt(workspace, 0, Per.SUBJECT)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static String deny(Rig rig, Party user, String prefix) {

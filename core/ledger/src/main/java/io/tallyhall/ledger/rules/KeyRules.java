@@ -6,7 +6,6 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.SoftHolds;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Ask;
-import io.tallyhall.ledger.claims.ClaimJudge;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.command.Command;
 import io.tallyhall.ledger.command.CommandRow;
@@ -117,11 +116,12 @@ final class KeyRules {
         return Outcome.Plain.NO_PERIOD;
       }
       PartyBudgets ofParty = new PartyBudgets(ledger, account, party);
-      Verdict ofWorkspace =
-          isFree ? Verdict.GRANTED : new LoneJudge(ledger).judgeAlone(account, ask, call.proof);
+      var judge = new LoneJudge(ledger);
+      Verdict ofWorkspace = isFree ? Verdict.GRANTED : judge.judgeAlone(account, ask, call.proof);
       Verdict verdict = ofParty.judge(ask, ofWorkspace, call.position);
-      if (verdict != null && ofWorkspace.kind() == Verdict.Kind.AGAIN && ledger.usesFormat9()) {
-        verdict = ClaimJudge.namingTheLastToReset(account, ask, call.proof, verdict, timeMs);
+      // Without the leave to become a claim, a denial does not wait for other ranges.
+      if (verdict != null && !isFree && (call.grounds != null || !account.isShared())) {
+        verdict = judge.named(account, ask, call.proof, verdict);
       }
       if (verdict == null) {
         return Outcome.Wait.PARTYS_ROOM_IS_UNKNOWN;

@@ -112,9 +112,10 @@ public final class PartyBudgets {
         : new Verdict(Verdict.Kind.GRANTED, 0, List.of(overages));
   }
 
-  /** A new key's denial must name the full limit that resets last. */
+  /** A new key's denial names the full limit that resets last, but does not wait for claims. */
   private boolean mayBeOutlasted(Needs needs, int denying, long unsettledUntilMs) {
     return ledger.usesFormat9()
+        && !account.isShared()
         && !needs.use().isOnHold()
         && periodOf(needs, denying).endMs() < unsettledUntilMs;
   }

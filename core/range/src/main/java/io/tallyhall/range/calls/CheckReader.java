@@ -31,6 +31,9 @@ final class CheckReader extends CensusWaiter {
   private final Escrow escrow;
   private final Amounts amounts;
 
+  /** By a limit that is full, while the room of one that resets later is unknown. */
+  private @Nullable Answer knownDenial;
+
   CheckReader(LeaderTerm term, Escrow escrow, RangeAttempt attempt, Amounts amounts) {
     super(term, attempt);
     this.escrow = escrow;
@@ -106,13 +109,25 @@ final class CheckReader extends CensusWaiter {
   private @Nullable Answer denial(Account account, long timeMs, Evidence evidence) {
     Ask ask = ask(account, timeMs);
     Verdict verdict = ClaimJudge.decide(account, ask, evidence, Blame.LAST_TO_RESET, timeMs);
-    verdict = ClaimJudge.namingTheLastToReset(account, ask, evidence, verdict, timeMs);
     if (verdict.kind() != Verdict.Kind.DENIED) {
       return null;
     }
-    int limit = ask.limit(verdict.deniedLine());
+    Verdict last = ClaimJudge.namingTheLastToReset(account, ask, evidence, verdict, timeMs);
+    boolean isSure = last.kind() == Verdict.Kind.DENIED;
+    int limit = ask.limit((isSure ? last : verdict).deniedLine());
     long resetsAtMs = account.peek(limit, timeMs).period().endMs();
-    return new Answer.Denied(timeMs, account.limitSet().limit(limit).name(), resetsAtMs, false);
+    knownDenial =
+        new Answer.Denied(timeMs, account.limitSet().limit(limit).name(), resetsAtMs, false);
+    return isSure ? knownDenial : null;
+  }
+
+  @Override
+  protected void giveUp() {
+    if (knownDenial == null) {
+      super.giveUp();
+    } else {
+      attempt.reply(knownDenial);
+    }
   }
 
   /** A check is judged as a hold would be, on the limits whose periods are stored. */

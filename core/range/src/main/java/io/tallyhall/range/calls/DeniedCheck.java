@@ -2,6 +2,7 @@ package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.range.leader.RangeAttempt;
@@ -49,6 +50,7 @@ final class DeniedCheck extends RangeAttempt {
   protected void deliver(Answer answer) {
     boolean isOutlasted =
         answer instanceof Answer.Allowed
+            || answer.status() == Status.BUSY
             || (answer instanceof Answer.Denied it && it.resetsAtMs() <= ofParty.resetsAtMs());
     first.reply(isOutlasted ? ofParty : answer);
   }

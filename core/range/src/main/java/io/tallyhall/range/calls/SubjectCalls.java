@@ -211,7 +211,7 @@ public final class SubjectCalls {
 
   /**
    * When the last of the periods began in which it fits, and at least 1; or the offset of a {@link
-   * DeniedCheck}. If 0, the attempt has been answered.
+   * DeniedCheck}. If 0, the attempt has been taken over.
    */
   private long offsetToHome(RangeAttempt attempt, Request.Decide check, Account account) {
     LimitSet limitSet = account.limitSet();
@@ -240,12 +240,28 @@ public final class SubjectCalls {
         resetsAtMs = period.endMs();
       }
     }
-    if (full != null && term.node().usesFormat9() && mayResetAfter(resetsAtMs, account, all)) {
-      return DeniedCheck.offsetOf(full, resetsAtMs);
-    } else if (full != null) {
-      attempt.reply(
+    if (full != null) {
+      int[] later = resettingAfter(resetsAtMs, account, all);
+      long onward = DeniedCheck.offsetOf(full, resetsAtMs);
+      Answer denial =
           new Answer.Denied(ledger.timeMs(), full.name(), resetsAtMs, false)
-              .of(check.party(), full.spec().per()));
+              .of(check.party(), full.spec().per());
+      if (later.length == 0) {
+        attempt.reply(denial);
+      } else if (account.isHome()) {
+        return onward;
+      } else {
+        attempt.stepAside();
+        escrow
+            .holder(account)
+            .spareCalls
+            .ask(
+                account,
+                later,
+                cost,
+                () -> attempt.reply(denial),
+                () -> attempt.reply(new Answer.Onward(onward)));
+      }
       return 0;
     } else if (unsettled) {
       term.refusals().busy(attempt, "busy: other requests of this subject are being decided");
@@ -257,13 +273,18 @@ public final class SubjectCalls {
         .reduce(1, Math::max);
   }
 
-  /** Whether any of those that are the workspace's own, and can deny, may do so. */
-  private boolean mayResetAfter(long timeMs, Account account, List<Limit> limits) {
-    return timeMs != Answer.NEVER
-        && limits.stream()
-            .filter(limit -> limit.spec().isPooled() && !account.kind(limit.id()).isSoft())
-            .map(limit -> term.periods().find(account, limit.id(), ledger.timeMs()))
-            .anyMatch(period -> period == null || period.endMs() > timeMs);
+  /** From cluster format 9: those that are the workspace's own, can deny, and may do so. */
+  private int[] resettingAfter(long timeMs, Account account, List<Limit> limits) {
+    return limits.stream()
+        .filter(_ -> timeMs != Answer.NEVER && term.node().usesFormat9())
+        .filter(limit -> limit.spec().isPooled() && !account.kind(limit.id()).isSoft())
+        .mapToInt(Limit::id)
+        .filter(
+            limit -> {
+              Period period = term.periods().find(account, limit, ledger.timeMs());
+              return period == null || period.endMs() > timeMs;
+            })
+        .toArray();
   }
 
   private @Nullable Answer usage(RangeAttempt attempt, ReadSubject read, Account account) {

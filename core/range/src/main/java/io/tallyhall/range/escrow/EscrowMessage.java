@@ -26,7 +26,8 @@ sealed interface EscrowMessage
         VerdictBatch,
         CensusCall,
         RecountQuestion,
-        RecountAnswer {
+        RecountAnswer,
+        SpareCall {
   int FORMAT = 2;
 
   /** The census number of a message that is neither a question nor its answer. */
@@ -43,7 +44,8 @@ sealed interface EscrowMessage
     /** From cluster format 9, as are the rest. An epoch and another message follow. */
     IN_EPOCH,
     RECOUNT_QUESTION,
-    RECOUNT_ANSWER
+    RECOUNT_ANSWER,
+    SPARE_CALL
   }
 
   String workspace();
@@ -97,6 +99,7 @@ sealed interface EscrowMessage
       case CLAIMS -> ClaimBatch.readBody(in);
       case RUN_OF_CLAIMS -> ClaimBatch.readBodyOfRun(in);
       case VERDICTS -> VerdictBatch.readBody(in);
+      case SPARE_CALL -> SpareCall.readBody(in);
       case CENSUS_CALL -> CensusCall.readBody(in);
     };
   }

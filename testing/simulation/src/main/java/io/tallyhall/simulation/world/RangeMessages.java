@@ -29,6 +29,7 @@ public final class RangeMessages {
   private static final byte IN_EPOCH = 6;
   private static final byte RECOUNT_QUESTION = 7;
   private static final byte RECOUNT_ANSWER = 8;
+  private static final byte SPARE_CALL = 9;
 
   private final List<Set<Kind>> losses = new ArrayList<>();
   private final World world;
@@ -76,6 +77,7 @@ public final class RangeMessages {
         yield kindOfEscrows(in.bytes());
       }
       case RECOUNT_QUESTION -> Kind.NOTICE;
+      case SPARE_CALL -> Kind.CENSUS_CALL;
       case RECOUNT_ANSWER -> Kind.REPORT;
       default -> Kind.values()[message[KIND_OFFSET]];
     };
