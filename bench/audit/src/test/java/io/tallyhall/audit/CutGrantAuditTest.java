@@ -55,6 +55,37 @@ class CutGrantAuditTest extends ScriptedHistory {
   }
 
   @Test
+  void aResendRepeatsTheRefusalOfAGrowthFromBeforeTheGrant() {
+    refuseGrowthsAroundAGrant(7, 7);
+    broken();
+  }
+
+  @Test
+  void p8ButAnotherCallMayNot() {
+    refuseGrowthsAroundAGrant(7, 8);
+    broken(P8);
+  }
+
+  @Test
+  void p8NorMayOneWithoutANumber() {
+    refuseGrowthsAroundAGrant(0, 0);
+    broken(P8);
+  }
+
+  private void refuseGrowthsAroundAGrant(long firstCall, long secondCall) {
+    Decide growth = Decide.report("w", "b", tokens(1), 1_000).growingTo(tokens(10));
+    var refusal =
+        new Answer.Reported(
+            tokens(1), new Answer.HoldView(HoldState.OPEN, NOON + 1_000), false, null);
+    call(charge("a", 95), ALLOWED);
+    call(reserve("b", 1), HELD);
+    call(growth.numbered(firstCall), refusal);
+    grant(10);
+    call(growth.numbered(secondCall), refusal);
+    call(Decide.commit("w", "b", tokens(1)), committed(1, 0));
+  }
+
+  @Test
   void p8AGrantAfterTheCutThatGivesNoRoom() {
     call(charge("a", 55), ALLOWED);
     resize(20);
