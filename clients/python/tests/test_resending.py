@@ -47,6 +47,12 @@ def test_no_refusal_speaks_for_an_attempt_in_doubt(doubt: object, later: object)
     assert script.bodies()[-1]["finish_only"]
 
 
+def test_no_pause_outlasts_the_deadline() -> None:
+    script = Script(BUSY | {"retry_after_ms": 600}, ALLOWED)
+    assert script.client(timeout=0.5).charge("w", ONE).status == "busy"
+    assert len(script.requests) == 1
+
+
 def test_a_call_that_never_arrived_is_busy_and_its_key_stays_open() -> None:
     script = Script(httpx.ConnectError("refused"))
     assert script.client(timeout=0.1).charge("w", ONE).status == "busy"

@@ -42,6 +42,12 @@ test("no refusal speaks for an attempt in doubt", async () => {
   }
 });
 
+test("no pause outlasts the deadline", async () => {
+  const { sent, client } = scripted(500, { ...BUSY, retry_after_ms: 600 }, ALLOWED);
+  assert.equal((await client.charge("w", ONE)).status, "busy");
+  assert.equal(sent.length, 1);
+});
+
 test("a refused copy leaves its original to wait", async () => {
   const ended = [];
   const codes = { unauthorized: 401, not_found: 404, conflict: 409 };
