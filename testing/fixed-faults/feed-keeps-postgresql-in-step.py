@@ -79,7 +79,7 @@ def lag_of(part: int) -> float:
 
 def wait_for_both() -> None:
     query = f"select count(*) from tallyhall.feed_cursors where complete_through > '{stamp(time.time())}'"
-    if not eventually(lambda: run("psql", DATABASE, "-XAtc", query, check=False) == "2\n", 300):
+    if not eventually(lambda: run("psql", DATABASE, "-XAtc", query, check=False) == "2\n", 90):
         verdict("a follower has stopped", True)
 
 
@@ -107,7 +107,7 @@ def work(round_number: int) -> None:
 
 def final_rows(first: str, last: str) -> list[dict]:
     """Of the periods from the one that starts at `first` to the one that starts at `last`."""
-    require(eventually(lambda: acme.rows(f"at={first}")[0]["final"], 300), "not final")
+    require(eventually(lambda: acme.rows(f"at={first}")[0]["final"], 90), "not final")
     (row,) = acme.rows(f"at={first}")
     return [row, *([] if first == last else final_rows(row["period_end"], last))]
 
@@ -176,7 +176,7 @@ rows = final_rows(first_start, acme.row()["period_start"])
 caught_up_from = time.time()
 wait_for_both()
 compare(rows, "after the kills")
-if not eventually(lambda: lag_of(1) < time.time() - caught_up_from + 0.5, 300):
+if not eventually(lambda: lag_of(1) < time.time() - caught_up_from + 0.5, 90):
     verdict("the lag stays high though the follower has caught up", True)
 # The next follower fills these gaps. It meets a deadlock, which even `--once` must try again.
 ask("delete from tallyhall.line_items where key like '%7'; select setval('pages', 2)")

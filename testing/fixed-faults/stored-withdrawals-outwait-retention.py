@@ -1,7 +1,7 @@
 """Withdrawals that outwait their keys must each be refunded, or logged for the invoice.
 
 A node takes 100 in an outage, and is killed. It starts again once the cluster's clocks are 30 hours
-on, while its own is not. With CONTROL=1 they are 3 hours on.
+on, while its own is not. With CONTROL=1 they are 3 hours on, and all must be refunded.
 """
 
 import hashlib
@@ -40,5 +40,5 @@ billed = requests.billed()
 # The keys are forgotten by now, so the cluster cannot say which of them it has refunded.
 verdict(
     f"{billed} of 100 are billed, and {len(logged & keys)} of their keys logged",
-    logged != (keys if billed else set()) or billed not in (0, len(keys)),
+    logged != (keys if billed else set()) or billed not in (0, 0 if CONTROL else len(keys)),
 )
