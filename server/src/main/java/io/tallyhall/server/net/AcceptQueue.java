@@ -31,6 +31,7 @@ public final class AcceptQueue {
   private final Channel listener;
   private final IntConsumer resize;
   private final AtomicInteger losses = new AtomicInteger();
+  private boolean wereMany;
   private int length = NetUtil.SOMAXCONN;
 
   AcceptQueue(Channel listener, IntConsumer resize) {
@@ -68,13 +69,18 @@ public final class AcceptQueue {
   private void look() {
     int before = length;
     int most = length < NetUtil.SOMAXCONN ? LOSSES_TO_STAY_SHORT : LOSSES_TO_SHORTEN;
-    length = losses.get() >= most ? SHORT : Math.min(2 * length, NetUtil.SOMAXCONN);
+    boolean areMany = losses.get() >= most;
+    // A process that dies loses its connections once, and a storm goes on.
+    boolean isStorm = areMany && (wereMany || length < NetUtil.SOMAXCONN);
+    wereMany = areMany;
+    length = isStorm ? SHORT : Math.min(2 * length, NetUtil.SOMAXCONN);
     if (length != before && listener.isActive()) {
       resize.accept(length);
     }
     // While it is not 0, a look is due.
-    losses.set(length < NetUtil.SOMAXCONN ? 1 : 0);
-    if (length < NetUtil.SOMAXCONN) {
+    boolean looksAgain = areMany || length < NetUtil.SOMAXCONN;
+    losses.set(looksAgain ? 1 : 0);
+    if (looksAgain) {
       lookLater();
     }
   }

@@ -17,9 +17,11 @@ class AcceptQueueTest {
   @Test
   void itIsShortOnlyWhileManyCallersHangUp() {
     listener.freezeTime();
+    loseBetweenLooks(1_000);
     loseBetweenLooks(10);
-    assertThat(lengths).isEmpty();
+    assertThat(lengths).as("one burst").isEmpty();
 
+    loseBetweenLooks(100);
     loseBetweenLooks(100);
     loseBetweenLooks(10);
     assertThat(lengths).containsExactly(1);
