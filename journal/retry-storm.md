@@ -37,6 +37,8 @@ A node there needs depth. With 30 ms of calls under way, patient callers got abo
 | Whole batches take turns, two at a time | 0.68 to 0.87 | One controller. Refusals are not parsed |
 | **...one large batch at a time** | 1.03 to 1.44, in seven runs | A large batch costs less for each call than the patient callers' small ones |
 
+Reports, extensions, releases and commits [later left the pace](bugs/intake-dropped-what-was-still-wanted.md). Side by side, that gave 0.52 to 1.05 in place of 1.02 to 1.51, in four runs each. It stays, since a pause let holds lapse.
+
 A first prototype also refused whole batches, with a fixed pause of 200 ms. It paused all of a client's workspaces, and bounded only callers that named a timeout.
 
 ## Single calls
@@ -86,6 +88,33 @@ These are **modelled**, in `OverloadTest`.
 
 Its first form let patient callers miss 9 of 18 cells. Three causes were found. Each round left holds of an hour open, which filled the workspace's memory until no reserve was allowed.
 C was measured once, while the compiler still ran. And other programs on the nodes' core were not counted as theft.
+
+These single runs are of the last few builds. **They do not pass the judge.** A void cell is a miss in which the generator lagged or the core lost its speed. The generator had two cores, and not four.
+
+| Caller | `slow`: heard | `freeze-0.5` | `freeze-5` | `overload` |
+|---|---|---|---|---|
+| `http_batch` | 75%, right | 0.68 C, wrong | 1.04 C, void | 0.80 C, right |
+| `http` | 100%; 39%, void; 93%, right | Not run | 0.38 C, void | 0.67 C, wrong |
+| `http_hangup` | Not run | Not run | Not run | 0.44 C, void |
+| `python` | 102%, right | 0.69 C, wrong | 1.03 C, void | 0.76 C, right |
+| `node` | 97%, right | Not run | 0.00 C, void | 0.65 C, void |
+| `java` | 98%, right | 0.28 C, wrong | 0.72 C, void | 0.86 C, void |
+| `java_charge` | 104%, right | 0.73 C, right | 0.43 C, void | 0.86 C, void |
+
+The last two cells of `node` are from an early build, and its generator was full. `http_nowait` ran no cell, and patient callers were not run on the mended judge.
+
+**In the first run of `http` behind a slow disk, the usage rose by 104 more than was heard or in doubt.** We infer that these were calls of the round before, whose closed connections the short queue had put off. That was not traced, and two later runs had no such excess.
+The queue is now cut only when hang-ups go on for 0.8 s.
+
+## What it costs the main job
+
+Both builds ran in turn on an empty machine of 32 cores, with eight nodes. The host kept the later build's cores waiting five times as long.
+
+| | Before | After |
+|---|--:|--:|
+| `hot-split.json`, cut to 32 s: the median, ms | 6.0; 5.8; 5.8 | 5.9; 6.4; 5.9 |
+| ...the worst second, ms | 32; 19; 33 | 22; 49; 50 |
+| `retry-storm.json`, cut to 29 s: drained after the stall, s | 2.7; 3.1; 3.1 | 3.1; 2.8; 3.1 |
 
 ## Wrong guesses
 
