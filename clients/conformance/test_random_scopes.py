@@ -237,11 +237,11 @@ class Caller:
         self._check_lines(scope)
 
     def _check_lines(self, scope: Scope) -> None:
-        """A restore bills each key's highest totals, and nothing for a key that was released."""
+        """A restore bills each key's highest totals, and no report of a key that was released."""
         lines = [json.loads(it) for it in self._step("lines", scope)]
         released = {it["key"] for it in lines if it["op"] == "release"}
         by_key: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        for line in (it for it in lines if it["key"] not in released):
+        for line in (it for it in lines if it["key"] not in released or it["op"] == "commit"):
             by_key[line["key"]] |= Counter({it: line["amounts"].get(it, 0) for it in KINDS})
         assert sum(by_key.values(), Counter()) == scope.work(), (self._name, scope, self._taken)
 

@@ -8,6 +8,6 @@
 
 **Fix.** The scope makes that record itself, and the spool gets it only if that fails. Once the hold is known to be released, the lines are the release and the record. Until then, no running report in them is above the final totals.
 
-**Cost.** Such a scope may wait one more second for its bill. If the release never had an answer and the backup has the higher report, that still stands.
+**Cost.** Such a scope may wait one more second for its bill. A release with no answer needed [a further fix](restore-bills-a-report-whose-take-back-had-no-answer.md).
 
 **Tests.** `restore-bills-an-estimate-that-was-taken-back.py`, the check of every scope's lines in `test_random_scopes.py`, and `ExitUnderAStreamTest`.

@@ -1,4 +1,3 @@
-import { lowest } from "./amounts.js";
 import type { Amounts, Decision, Extension } from "./answers.js";
 import type { RecordOptions } from "./options.js";
 import { isBilled, isUndecided } from "./replies.js";
@@ -96,14 +95,14 @@ export class ScopeLog {
     return { ...bill, call: "record", key: this.recordKey };
   }
 
-  /** A restore bills a key's highest line. A running report has no `shortfall`. */
   text(due: Bill[]): string[] {
-    const lines = [...this.lines.values()].map((line) =>
-      this.loweredTo && line.op === "report" && !("shortfall" in line)
-        ? { ...line, amounts: lowest(line.amounts, this.loweredTo) }
-        : line,
-    );
-    return [...lines, ...due.map((bill) => this.unanswered(bill))].map((it) => JSON.stringify(it));
+    let lines = [...this.lines.values(), ...due.map((bill) => this.unanswered(bill))];
+    if (this.loweredTo && lines.every((it) => it.op === "report" && !("shortfall" in it))) {
+      // A restore then releases the hold and records this, unless its backup has billed it.
+      const commit = { ...this.#line("commit", this.key, this.loweredTo), answered: false };
+      lines = [this.#line("release", this.key, this.reserved), commit];
+    }
+    return lines.map((it) => JSON.stringify(it));
   }
 
   #line(op: string, key: string, amounts: Amounts, at: Date | string = this.admittedAt) {

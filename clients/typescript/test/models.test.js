@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { ModelCall, meterAiSdk, meterOpenAi } from "tallyhall";
 import { promptText, replyText, utf8Length } from "../dist/model-text.js";
-import { ALLOWED, agree, REPORTED, scripted } from "./script.js";
+import { ALLOWED, agree, BUSY, REPORTED, scripted, scriptedWith, until } from "./script.js";
 
 const TOKENS = { input_tokens: 9, output_tokens: 9 };
 const WITH_CACHE = { ...TOKENS, cached_tokens: 0 };
@@ -108,6 +108,31 @@ test("a usage's input is exact unless a part of it may yet turn out cached", asy
       },
     );
   }
+});
+
+test("a take-back with no answer is logged as a release and a commit", async () => {
+  let isAway = true;
+  const answer = (body) => (isAway && !body.amounts && !body.ttl_ms ? BUSY : agree(body));
+  const unchecked = { atMost: TOKENS, spool: () => {} };
+  const { client, sent } = scriptedWith({ unchecked }, 60_000, ALLOWED, answer);
+  const options = { uncheckedAfterMs: 60_000 };
+  const ended = await client.withStreamReservation("w", TOKENS, options, async (hold) => {
+    const call = new ModelCall(hold);
+    call.heard(" key".repeat(7));
+    await until(() => sent.some(({ op }) => op === "report"));
+    call.used(2, 0, 4);
+    return hold;
+  });
+  isAway = false;
+  await client.close();
+  const lines = ended.logLines.map((it) => JSON.parse(it));
+  assert.deepEqual(
+    lines.map((it) => [it.op, it.amounts.output_tokens, it.answered]),
+    [
+      ["release", 9, undefined],
+      ["commit", 4, false],
+    ],
+  );
 });
 
 test("a whole reply is billed its usage, and the next step waits for room", async () => {

@@ -78,16 +78,12 @@ class ScopeLog:
         return self._line(bill.call, bill.key, bill.amounts, at) | {"answered": False}
 
     def text(self, due: list[Bill]) -> list[str]:
-        lines = [*map(self._lowered, self.lines.values()), *map(self.unanswered, due)]
+        lines = [*self.lines.values(), *map(self.unanswered, due)]
+        if self.lowered_to and all(it["op"] == "report" and "shortfall" not in it for it in lines):
+            # A restore then releases the hold and records this, unless its backup has billed it.
+            commit = self._line("commit", self.key, self.lowered_to) | {"answered": False}
+            lines = [self._line("release", self.key, self.reserved), commit]
         return [json.dumps(line, default=datetime.isoformat) for line in lines]
-
-    def _lowered(self, line: dict[str, Any]) -> dict[str, Any]:
-        """A restore bills a key's highest line. A running report has no `shortfall`."""
-        if not self.lowered_to or line["op"] != "report" or "shortfall" in line:
-            return line
-        return line | {
-            "amounts": {m: min(n, self.lowered_to[m]) for m, n in line["amounts"].items()}
-        }
 
     def _line(
         self, op: str, key: str | None, amounts: Amounts, at: datetime | None = None

@@ -70,6 +70,47 @@ class RestoreUnansweredTest {
     assertThat(figures(copy, "w", rig.nowMs())).containsExactly(30L, 0L, 0L);
   }
 
+  /** The lines of a scope whose usage was below its reports, and whose release had no answer. */
+  @ParameterizedTest
+  @CsvSource({
+    "'', 30",
+    "reserve, 30",
+    "reserve report, 30",
+    "reserve expire, 30",
+    "reserve report release, 30",
+    "reserve report release record, 30",
+    "reserve report expire, 70"
+  })
+  void aTakeBackStandsUnlessTheBackupHasBilledTheHold(String steps, long bill) throws IOException {
+    Decide release = Decide.release("w", "job");
+    Decide record = Decide.record("w", RECORD_KEY, tokens(30));
+    rig.source.ask(put("w", METER, PeriodKind.LIFETIME, 10_000));
+    String[] lines = {line("job", "release", 900, ""), line("job", "commit", 30, UNANSWERED)};
+    for (String step : steps.split(" ", -1)) {
+      switch (step) {
+        case "reserve" -> rig.source.ask(Decide.reserve("w", "job", tokens(900), 60_000));
+        case "report" -> rig.source.ask(Decide.report("w", "job", tokens(70), 60_000));
+        case "expire" -> rig.source.pause(62_000);
+        case "release" -> rig.source.ask(release);
+        case "record" -> rig.source.ask(record);
+        default -> {}
+      }
+    }
+    rig.backUp(false);
+
+    MemoryAccess copy = restore(lines);
+
+    assertThat(figures(copy, "w", rig.nowMs())).containsExactly(bill, 0L, 0L);
+    // Its scope or its spool goes on, before or after that release.
+    for (int i = 0; i < 2; i++) {
+      if (copy.ask(Decide.finalReport("w", "job", tokens(30))).status() == Status.CONFLICT) {
+        copy.ask(record);
+      }
+      copy.ask(release);
+    }
+    assertThat(figures(copy, "w", rig.nowMs())).containsExactly(bill, 0L, 0L);
+  }
+
   @Test
   void theRecordAfterAnAnsweredCommitIsOtherWork() throws IOException {
     rig.source.ask(put("w", METER, PeriodKind.LIFETIME, 10_000));

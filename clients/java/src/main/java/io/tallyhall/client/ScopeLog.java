@@ -17,7 +17,11 @@ final class ScopeLog {
   private static final int MAX_LINES = 1_000;
   private static final String UNANSWERED = ",\"answered\":false";
 
-  private record Line(Decide call, Amounts amounts, long timeMs, String outcome) {}
+  private record Line(Decide call, Amounts amounts, long timeMs, String outcome) {
+    boolean mayBeTakenBack() {
+      return call.op() == Op.REPORT && (outcome.isEmpty() || outcome.equals(UNANSWERED));
+    }
+  }
 
   volatile long expiresAtMs;
   private final Decide reserve;
@@ -50,7 +54,6 @@ final class ScopeLog {
     return bill;
   }
 
-  /** A restore bills a key's highest line, so no running report may show more than these. */
   synchronized void lowerTo(Amounts totals) {
     loweredTo = totals;
   }
@@ -80,7 +83,15 @@ final class ScopeLog {
   }
 
   synchronized List<String> lines() {
-    return lines.stream().map(this::json).toList();
+    if (loweredTo == null || !lines.stream().allMatch(Line::mayBeTakenBack)) {
+      return lines.stream().map(this::json).toList();
+    }
+    // A restore then releases the hold and records this, unless its backup has billed it.
+    Decide release = Decide.release(reserve.workspace(), reserve.key());
+    Decide commit = Decide.commit(reserve.workspace(), reserve.key(), loweredTo);
+    return List.of(
+        json(new Line(release, reserve.amounts(), admittedAtMs, "")),
+        json(new Line(commit, loweredTo, admittedAtMs, UNANSWERED)));
   }
 
   /** A key has one line that is unanswered, and one for each time at which work was billed. */
@@ -100,20 +111,13 @@ final class ScopeLog {
     lines.add(line);
   }
 
-  private Amounts shown(Line line) {
-    Amounts most = loweredTo;
-    return most != null && line.call.op() == Op.REPORT && line.outcome.isEmpty()
-        ? line.amounts.map((meter, total) -> Math.min(total, most.get(meter)))
-        : line.amounts;
-  }
-
   private String json(Line line) {
     return "{\"workspace\":%s,\"key\":%s,\"op\":%s,\"amounts\":%s,\"decided_at\":\"%s\"%s}"
         .formatted(
             Json.write(line.call.workspace()),
             Json.write(line.call.key()),
             Json.write(line.call.op().name().toLowerCase(Locale.ROOT)),
-            json(shown(line)),
+            json(line.amounts),
             Instant.ofEpochMilli(line.timeMs),
             line.outcome
                 + field("subject", reserve.party().subject())

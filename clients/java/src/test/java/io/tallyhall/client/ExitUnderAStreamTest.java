@@ -1,5 +1,6 @@
 package io.tallyhall.client;
 
+import static io.tallyhall.client.ScriptedHolds.BUSY;
 import static io.tallyhall.client.ScriptedHolds.RELEASED;
 import static io.tallyhall.client.ScriptedHolds.agree;
 import static io.tallyhall.client.ScriptedHolds.isFinal;
@@ -9,13 +10,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.RecordKey;
+import io.tallyhall.api.Request;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Work that goes on once the client's exit hook has ended, and that the JVM's halt cuts off. */
@@ -56,22 +60,34 @@ class ExitUnderAStreamTest {
 
   @Test
   void theLinesOfAScopeWithASpoolShowItsReleaseAndItsRecord() throws IOException {
-    try (var node = new ScriptedNode(r -> isFinal(r) ? RELEASED : agree(r));
+    Reservation ended = takeBack(r -> isFinal(r) ? RELEASED : agree(r));
+    assertThat(ended.logLines())
+        .satisfiesExactly(
+            line -> assertThat(line).contains("\"release\""),
+            line -> assertThat(line).contains(RecordKey.of(ended.key()), "\"tokens\":4"));
+  }
+
+  @Test
+  void orItsReleaseAndACommitWhileItHasNoAnswer() throws IOException {
+    assertThat(takeBack(r -> op(r) == Op.RELEASE ? BUSY : agree(r)).logLines())
+        .satisfiesExactly(
+            line -> assertThat(line).contains("\"release\""),
+            line -> assertThat(line).contains("\"commit\"", "\"tokens\":4", "\"answered\":false"));
+  }
+
+  private static Reservation takeBack(Function<Request, Answer> script) throws IOException {
+    try (var node = new ScriptedNode(script::apply);
         var client =
             new TallyhallClient(
                 node.settings().withUnchecked(Unchecked.handedTo(bill -> {}, tokens(9))))) {
-      Reservation ended =
-          client.withStreamReservation(
-              ScopeTerms.of("w", tokens(9)).uncheckedAfter(Duration.ofMinutes(1)),
-              hold -> {
-                client.scopes.billsEachUse = true;
-                hold.estimate(tokens(7));
-                hold.set(tokens(4));
-                return hold;
-              });
-      assertThat(String.join("", ended.logLines()))
-          .contains("release", RecordKey.of(ended.key()))
-          .doesNotContain("\"tokens\":7");
+      return client.withStreamReservation(
+          ScopeTerms.of("w", tokens(9)).uncheckedAfter(Duration.ofMinutes(1)),
+          hold -> {
+            client.scopes.billsEachUse = true;
+            hold.estimate(tokens(7));
+            hold.set(tokens(4));
+            return hold;
+          });
     }
   }
 

@@ -219,11 +219,13 @@ final class ReportedWork {
 
   /**
    * For work that is restored under the record key of an expired hold. A line that does not name
-   * its call may stand for a report, whose resend must then find the work billed.
+   * its call may stand for a report, whose resend must then find the work billed. So does a commit
+   * beside a release, which is a scope's bill below its reports.
    */
   List<RestoreItem.OfRecord> guardAgainstAReport(WorkLine line, Cost asked, Fit fit) {
     RestoreItem.OfRecord own = work.recordAt(line.position());
-    if (line.namesItsCall()
+    boolean takesBack = line.op() == Op.COMMIT && work.isReleased(line);
+    if ((line.namesItsCall() && !takesBack)
         || own == null
         || !EndedHold.takesReports(own.record())
         || !work.additionsAt(line.position()).isEmpty()) {
