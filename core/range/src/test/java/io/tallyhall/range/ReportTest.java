@@ -240,6 +240,17 @@ class ReportTest {
     assertThat(grow(900)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, WORKSPACE", "4, WORKSPACE", "4, SUBJECT"})
+  void butASoftOneStopsNothing(int ways, Per level) {
+    reserve(1_000, ways, 10, 60_000);
+    var soft = LimitSpec.of("tokens", PeriodKind.DAY).withSoft(true).withPer(level);
+    PlansTest.decided(rig, new Request.PutLimit(SHOP, "daily", soft, 20, null, 0));
+
+    assertThat(List.of(1_001L, 900L)).map(this::grow).containsExactly(false, true);
+    rig.assertSound();
+  }
+
   @Test
   void aReportIsNotRefusedOnceItsTotalsAreStored() {
     reserve(1_000, 4, 100, 60_000);

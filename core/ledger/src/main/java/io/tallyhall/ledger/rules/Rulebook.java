@@ -5,6 +5,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AccountShares;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.ResizeRule;
@@ -116,10 +117,11 @@ public class Rulebook implements Edition {
 
   /**
    * Whether room on the limit that admitted a hold may be room on that live one too. The growth's
-   * judges then ask whether the one has really gone on from the other.
+   * judges then ask whether the one has really gone on from the other. A soft one never lacks room.
    */
   public boolean standsFor(Limit admitting, Limit live) {
     return admitting.id() == live.id()
+        || LimitKind.ofOneCounter(live.spec()).isSoft()
         || (admitting.name().equals(live.name())
             && admitting.spec().sharesItsSizeWith(live.spec()));
   }

@@ -155,7 +155,7 @@ final class Job {
     if (state == State.OPEN
         && size > held
         && !limits.live().isEmpty()
-        && limits.live().stream().allMatch(this::countsOn)
+        && limits.live().stream().allMatch(it -> it.terms.soft() || countsOn(it))
         && admittedBy.stream()
             .allMatch(it -> isUnbounded(it) || size - held <= it.latest().roomToGrow())) {
       holdMore(size - held);
@@ -175,8 +175,7 @@ final class Job {
   /** What a limit holds comes off the one that goes on from it. */
   private boolean countsOn(Limit live) {
     return admittedBy.stream()
-        .filter(it -> it.limit().terms.countsLike(live.terms))
-        .anyMatch(it -> live.terms.soft() || it.passesNothingBy(live));
+        .anyMatch(it -> it.limit().terms.countsLike(live.terms) && it.passesNothingBy(live));
   }
 
   private void holdMore(long amount) {
