@@ -985,3 +985,36 @@ Two differences remain. Estimates are billed at the process's exit and no longer
 | `trial-folder-continues-stopped-cluster` | It has the start with no reboot again. The boot notes then show two old disks, so no range may answer, and `status` must advise a salvage. |
 | `stored-withdrawals-outwait-retention` | It compares the logged keys with those that were charged, and not only their number. |
 | `RemoteCommandsTest` | A first grant must say `granted`, since the command now knows when it has resent. |
+
+Another model compared these five with what each had lost, and ran the four scripts, which passed. All five are strict again.
+The control of `stored-withdrawals-outwait-retention` still passed if nothing was refunded, and now demands every refund. Only that control was run.
+
+### The others that 0.8.0 had loosened
+
+| Change | Was it right? |
+|---|---|
+| The feed's waits of 300 s | **No, and undone.** On a crowded machine the longest of its waits took 12 s, so they are 90 s again. |
+| The clients' scripted clocks | **Right, but a test was missing.** A client that paused past its deadline passed all of Python's and TypeScript's tests of resending. Each now has a test that counts requests on that clock, and fails with that fault. |
+| `quick.txt` | **Right for CI,** which still plants each bug and must catch it. But only `tallyhall hunt` shows that the simulation's audits see those 20, and no page records that it has done so since. |
+| The operator sets the clocks | Right. It does so only where no majority of them is right, which the promises exclude, and `AgreedTimeTest` has that state. |
+| A slow voter beside a dead node | Right. It needs gaps that are longer than the wait for the dead. |
+| A range that is sealed for a stopped one | **Still too wide,** since only a logged merge needs it. No seed would notice if the call-off broke. `StoppedMergeTest` would. |
+| A node on a new disk beside a stopped range | Right by the manual. One of its three seeds was never traced. |
+| A key within 1 s of a change, in a named period | Right, since a restore promises nothing exact there. |
+| The audit of a replaced limit reads only live rows | Right, and it has a test. |
+| `FolderCopies` waits 45 s for a retirement | **Too wide.** It also waits in seeds that then copy nothing. That hides no failure, but such seeds seldom meet a retirement. |
+| `AlertCustomer`, `BackupJob`, `SimulatedCaller` | They excuse nothing, but cover less than they did. `AlertsTest` and `RandomInterleavingsTest` have the stages and the resend without a poll. |
+
+The last nine were judged by reading. The two that are too wide are unchanged, since narrowing them needs a new hunt.
+
+## The audit and the reference after the fixes of growth and alerts
+
+A model that wrote none of these changes judged them.
+
+| Change | Verdict |
+|---|---|
+| `BudgetEffects.refusedGrowth` judges from a numbered call's first attempt | Wider, and needed, since a resend now repeats the refusal. It had no test. `CutGrantAuditTest` now shows that another number, or none, is judged as strictly as before. The audit does not yet demand that a refusal binds a copy, which only `ReportTest` and a script do. |
+| `Thresholds` keeps a set | Stricter. It is the promise's own words, without the ledger's bound of 32. |
+| `Job`, `Period`, `Span` and `Subject` on growth | Stricter both ways: growth is demanded after a soft limit has turned hard, and forbidden past a limit that began from zero. The rules mirror the ledger's, so both were also checked on real nodes, across the upgrade and a restore. |
+| `Watcher`'s sum that is taken over | The same formula as the ledger's, so it is no independent check. By reading, both take too little over if a limit that a PUT replaced comes back after two others have had work in its period. |
+| `HistoryAnswerTest`, `BoundedEntriesTest`, `AlertsAgainstReferenceTest` | Stricter. |
