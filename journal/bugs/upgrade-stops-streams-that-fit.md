@@ -32,7 +32,7 @@ The reference then found that the third fix had let a subject's hold grow withou
 
 **A fifth.** A hold on a whole workspace's soft limit did not grow once that had turned hard, because nothing bounded it. Their wallet now judges the growth as it would for a hard limit (`ClaimJudge.boundingGrowth`), and lends it what the successor has left. The test is `ReportTest.aHoldGrowsIntoWhatIsLeftOnceItsSoftLimitHasTurnedHard`, and the reference has the rule. A wallet lent nothing after the upgrade from 0.8.0 until its next change, so a growth now brings it to format 9 too.
 
-**A sixth.** A soft limit that was put on the meter stopped every open stream there, though it never lacks room. From format 9 it stops none. Like any later limit, it does not count those streams' work, which is billed on the limits that admitted them. The test is `ReportTest.butASoftOneStopsNothing`, and the reference has the rule.
+**A sixth.** A soft limit that was put on the meter stopped every open stream there, though it never lacks room. From format 9 it stops none. Like any later limit, it does not count those streams' work, which is billed on the limits that admitted them. The tests are `ReportTest.butASoftOneStopsNothing`, the reference, and `added-soft-limit-stops-a-stream.py`.
 
 **Still open.** A deleted limit, and a hard limit that was put on the meter later. Both need a hold with a size for each limit, which its record, refunds and restores would have to follow. A model weighed three more ways. A growth that is only checked against the later limit would let many holds pass it together. A hold that joins it would be billed twice if a plan had swapped the two limits. A second hold for the growth, which ends as a late report's bill does, would keep every promise, but each extension, end, split and restore would have to treat the two as one.
 `ReportTest` has two tests that are expected to fail. A suspended workspace denies a reserve that fits, so it is right to refuse a growth too.
