@@ -24,6 +24,7 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 - By reading, a poor member of a crew that was split with no `servers` gives up its slices but is not replaced, and a crew in a later lane finds no successor while the other servers' lanes of that number are spare.
 - By reading, two folders from before an `adopt` that hear each other may still admit a new node.
 - A poll of the replicas waits for a full node's long pace like any call, which may lengthen the tail of reserves there.
+- In the drill `failover`, beside another drill, a restarted node once took 34 s to be ready, where 5 s is usual. ([runs](prices-and-drills.md#on-real-processes))
 - Placement misses the bounds of two of its tests narrowly in some runs. ([story](bugs/split-into-one-keeps-servers.md))
 - No range merges on a node that is kept from running, so the upgrade's check fails on a very crowded machine.
 

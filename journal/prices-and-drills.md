@@ -49,6 +49,17 @@ Each drill ran alone, with no option but a debug log, once on each build. Every 
 | `split` | Passed: even after 10 s | Passed: 7 s |
 | `grow` | Passed: even after 27 s | **Failed,** by the two thirds on one node |
 
+The rules for thirds then ran in turn with the build before them, once each. `roll` and `failover` shared the machine, and so did `hot` and `directory`. Every audit found no violation, and nothing was undecided.
+
+| Drill | Without the rules for thirds | With them |
+|---|---|---|
+| `grow` | Passed: even after 19 s | Passed: 17 s |
+| `hot` | **Failed:** never even | Passed: even after 4.5 s |
+| `roll`, `directory` | Passed | Passed |
+| `failover` | **Failed:** its first restart took 34 s, which was not traced | Passed |
+
+`disks` passed on five cores of a shared machine. `idle` did not run.
+
 **Wrong guess: that prices made `grow` fail.** With two cores for each node, and beside `hot`, it became even in all of six runs, after 17 to 36 s. The first rule for light loads did not change that time. `hot` failed two of those six.
 
 ## What it costs, and what is left
