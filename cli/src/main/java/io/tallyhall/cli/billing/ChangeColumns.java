@@ -36,7 +36,7 @@ final class ChangeColumns implements CsvColumns {
 
   /** The rest of a call, its answer and the usage after it, which may so be logged as they are. */
   private static final Set<String> IGNORED =
-      Set.of("change_id", "replayed", "period_limit", "period_used", "usage");
+      Set.of("change_id", "if_limits", "replayed", "period_limit", "period_used", "usage");
 
   private final LimitColumns limits = new LimitColumns();
 

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Omitted;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.restore.ChangeLine;
 import io.tallyhall.restore.LoggedChange;
+import io.tallyhall.restore.WorkspaceLine;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +66,29 @@ class ChangeFileTest {
             new LoggedChange.KnownPeriod(
                 "w", "t", new Period(1_800_000_000_000L, 1_800_000_060_000L)),
             new LoggedChange.Revocation("gateway", 1_800_000_003_000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        {"op": "put_workspace", "workspace": "w", "time": 1800000001, "suspended": true, "if_limits": {"t": 3}, "key": "k", "version": 2}
+        """,
+        """
+        op,workspace,name,time,suspended,if_limits,key,version
+        put_workspace,w,,1800000001,true,"{""t"": 3}",k,2
+        """
+      })
+  void aWorkspacesChangeMayBeLoggedWithItsIfLimits(String text) {
+    var edit = new WorkspaceEdit(null, null, null, null, true);
+    var sent =
+        new WorkspaceChange(
+            "w",
+            new WorkspaceChange.Put(edit, null),
+            ChangeTerms.of(0).onlyWithLimits(Map.of("t", 3L)));
+    assertThat(reader.parse("log", text))
+        .map(line -> ((WorkspaceLine) line).request().changeId())
+        .containsExactly(sent.withKey("k").changeId());
   }
 
   @ParameterizedTest
