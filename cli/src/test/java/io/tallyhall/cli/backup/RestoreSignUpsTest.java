@@ -171,6 +171,20 @@ class RestoreSignUpsTest extends LoggedCluster {
     assertThat(planIn(copy)).isEqualTo("free");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoTheRowsTellOfOneThatHasBilledNothing(boolean hasItsOwnLimit) throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    if (hasItsOwnLimit) {
+      source.ask(put(PeriodKind.MINUTE, 5_000));
+    }
+    spend(Op.CHARGE, 9_000);
+    assertThat(work).isEmpty();
+
+    assertThat(planIn(restore(rows()))).isEqualTo(hasItsOwnLimit ? null : "free");
+  }
+
   private static @Nullable String planIn(MemoryAccess cluster) {
     return ((WorkspaceView) cluster.ask(new ReadWorkspace("acme", false))).plan();
   }

@@ -74,6 +74,9 @@ final class SignUp {
 
   /** When it got the plan, if it did; {@link Answer#NEVER} if no line can have needed it. */
   long atMs() {
+    if (hasOnlyRows()) {
+      return clocks.imageMs();
+    }
     return beganWithALoggedCall()
         ? firstCallMs
         : Math.max(clocks.imageMs(), firstChangeMs() - clocks.errorMs());
@@ -81,13 +84,24 @@ final class SignUp {
 
   /** By the logs' times, which may be off. */
   boolean beganWithALoggedCall() {
-    return firstCallMs <= firstChangeMs();
+    return !hasOnlyRows() && firstCallMs <= firstChangeMs();
+  }
+
+  /** A call that billed nothing may have signed it up. */
+  private boolean hasOnlyRows() {
+    return !undated.isEmpty()
+        && !hasAWorkspaceLine
+        && Math.min(firstCallMs, firstChangeMs()) == Answer.NEVER;
   }
 
   /** {@code editions} are the default plans that it can have got, and their later applies. */
   Verdict verdictOn(Plan plan, List<Plan> editions, ChangeRule rule) {
     if (isShownByAVersion) {
       return Verdict.GOT_THE_PLAN;
+    } else if (hasOnlyRows()) {
+      return editions.stream().anyMatch(this::endedWith)
+          ? Verdict.GOT_THE_PLAN
+          : Verdict.WENT_WITHOUT;
     } else if (changes.stream().anyMatch(line -> rulesOut(plan, line, rule))) {
       return Verdict.WENT_WITHOUT;
     } else if (mayHaveBegunUndated(plan) && editions.stream().noneMatch(this::endedWith)) {
