@@ -303,7 +303,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   /** As a router does, it sends a request on where it is told to. */
-  private void start(Request request, List<Answer> answers) {
+  void start(Request request, List<Answer> answers) {
     service.attempt(
         RangeAttempt.of(
             request,

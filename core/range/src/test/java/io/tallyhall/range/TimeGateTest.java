@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A resend passes the gate because it has a record, so it must never be decided anew. */
+/** Whatever passes the gate without a confirmed time must not be decided by the old one. */
 class TimeGateTest {
   @Test
   void aCallThatHasARecordButNeedsTheTimeIsNotLateForHavingWaited() {
@@ -28,6 +30,24 @@ class TimeGateTest {
 
     assertThat(answers).singleElement().isNotInstanceOf(Answer.Retry.class);
     assertThat(rig.balance(0).used()).isEqualTo(3);
+  }
+
+  @Test
+  void aLateCommitThatHasJustPassedWhenTheGateClosesIsNotJudgedByTheLastEntrysTime() {
+    Rig rig = Rig.withLimit(100, 1);
+    Rig.Range range = rig.ranges.getFirst();
+    rig.ask(Request.Decide.reserve(SHOP, "key", tokens(5), 1_000));
+    rig.skipTo(rig.millis() + 8_000);
+    List<Answer> answers = new ArrayList<>();
+
+    rig.start(Request.Decide.commit(SHOP, "key", tokens(5)), answers);
+    range.confirmedUntilMs = 0;
+    range.roundTripMs = 100;
+    rig.pass(50);
+    range.confirmedUntilMs = rig.millis();
+
+    assertThat(rig.await(answers).status()).isEqualTo(Status.EXPIRED);
+    assertThat(rig.balance(0).used()).isZero();
   }
 
   @Test

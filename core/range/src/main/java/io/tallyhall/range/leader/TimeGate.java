@@ -54,6 +54,13 @@ public final class TimeGate {
     return closed || node.awaitsTime();
   }
 
+  /** A call that has passed must then wait again, or it would meet the last entry's time. */
+  public boolean hasClosedBehind(RangeAttempt attempt) {
+    return replica.latestStampMillis() == 0
+        && replica.mustConfirmTime()
+        && attempt.knownRecord() == null;
+  }
+
   /** The listener runs when more may pass. */
   void listen(Runnable newListener) {
     listener = newListener;
