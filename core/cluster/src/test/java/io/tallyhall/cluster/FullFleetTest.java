@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -158,6 +160,26 @@ class FullFleetTest {
     assertThat(fleet.run(10).hotLeaders()).isEqualTo(2);
 
     assertThat(fleet.spread(32, 3).run(10).hotLeaders()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void orWithOneThatWasSparedUntilAnotherLeft(boolean dies) {
+    BusyFleet fleet = new BusyFleet(6, 1);
+    fleet.cluster.nodes.forEach(node -> fleet.capacity(node).slowness = 0.4);
+    fleet.rampUp().spread(8, 5).run(15);
+    TestNode dear = aTaker(fleet);
+    fleet.capacity(dear).slowness = 0.9;
+    assertThat(leadsASlice(fleet.run(20), dear)).as("it still leads a slice").isFalse();
+
+    TestNode leaver = aTaker(fleet);
+    if (dies) {
+      leaver.kill();
+    } else {
+      fleet.cluster.admin(dear, new AdminRequest.Drain(leaver.name, false), AdminReply.class);
+    }
+
+    assertThat(fleet.run(45).hotLeaders()).isEqualTo(5);
   }
 
   @Test

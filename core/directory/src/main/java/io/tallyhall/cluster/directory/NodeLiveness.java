@@ -99,6 +99,7 @@ final class NodeLiveness {
   private int members;
   private int nodes;
   private int down;
+  private int able;
   private long sinceMillis;
   private long lastReportMillis;
   private long surveyedMillis;
@@ -252,7 +253,15 @@ final class NodeLiveness {
       }
     }
     return new PeerLoads.Overview(
-        nodes, down, outageMillis(), meanLed, meanApplied, meanCost, List.copyOf(sample), gone);
+        nodes,
+        down,
+        able,
+        outageMillis(),
+        meanLed,
+        meanApplied,
+        meanCost,
+        List.copyOf(sample),
+        gone);
   }
 
   private long outageMillis() {
@@ -347,6 +356,13 @@ final class NodeLiveness {
       }
     }
     down = (int) absent.stream().map(Member::name).distinct().count();
+    able =
+        (int)
+            open.stream()
+                .filter(it -> it.load().canLead())
+                .map(it -> it.member().name())
+                .distinct()
+                .count();
     noteOutage(state);
     open.sort(Comparator.comparingDouble(peer -> peer.load().fullnessWithStandby()));
     lightestFirst = open;

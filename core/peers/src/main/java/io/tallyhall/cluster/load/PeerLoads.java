@@ -26,24 +26,26 @@ public final class PeerLoads {
    *
    * @param members how many nodes it has, whatever their lanes
    * @param down how many of those it counts as down
+   * @param able how many of them are up and {@linkplain Load#canLead can lead}
    * @param outageMillis how long ago many members may have fallen silent together; 0 if none did
    * @param gone silent peers that were removed, or replaced by an empty node of their name
    */
   public record Overview(
       int members,
       int down,
+      int able,
       long outageMillis,
       double meanLed,
       double meanApplied,
       double meanCost,
       List<MemberLoad> sample,
       List<Long> gone) {
-    static final Overview NONE = new Overview(0, 0, 0, 0, 0, 0, List.of(), List.of());
+    static final Overview NONE = new Overview(0, 0, 0, 0, 0, 0, 0, List.of(), List.of());
 
     /** The same for another node, since {@code gone} is each node's own. */
     public Overview withGone(List<Long> peers) {
       return new Overview(
-          members, down, outageMillis, meanLed, meanApplied, meanCost, sample, peers);
+          members, down, able, outageMillis, meanLed, meanApplied, meanCost, sample, peers);
     }
   }
 

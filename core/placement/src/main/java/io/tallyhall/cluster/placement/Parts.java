@@ -127,13 +127,13 @@ public final class Parts {
   /** Whether the servers that an operator has asked for can be had without this one or its like. */
   boolean maySpareDearNodes(Position home) {
     Fitness fitness = Fitness.at(site);
-    long otherUnfit =
+    long otherDear =
         site.peerLoads().all().values().stream()
-            .filter(node -> !node.load().canLead() || fitness.isDear(node.load()))
+            .filter(node -> node.load().canLead() && fitness.isDear(node.load()))
             .map(node -> node.member().name())
             .distinct()
             .count();
-    return site.peerLoads().overview().members() - 1 - otherUnfit >= sharedSettings.serversOf(home);
+    return site.peerLoads().overview().able() - 1 - otherDear >= sharedSettings.serversOf(home);
   }
 
   boolean admits(Terms terms, boolean urgent) {
