@@ -61,7 +61,6 @@ public final class CallerBalance implements HttpLoad {
         switch (standing) {
           case AS_WELL -> 0;
           case FULLER -> share > NEARLY_FULL ? ASKED_WHEN_NEARLY_FULL : 1;
-          case MUCH_FULLER -> ASKED_WHEN_NEARLY_FULL;
           case LESS_STEADY -> Integer.MAX_VALUE;
         });
   }

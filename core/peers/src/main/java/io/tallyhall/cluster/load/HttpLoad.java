@@ -24,8 +24,6 @@ public interface HttpLoad {
     AS_WELL,
     /** It would serve as well with fewer callers. */
     FULLER,
-    /** Many others have far more room, as when a zone has come back with no callers. */
-    MUCH_FULLER,
     /** It is kept from running, which delays every caller however few it has. */
     LESS_STEADY;
 
@@ -35,16 +33,9 @@ public interface HttpLoad {
     /** More than one caller's part of a usual load, so that callers settle. */
     private static final double FULLER_BY = 0.15;
 
-    /** A caller that leaves then finds one of them within a few tries. */
-    private static final int OTHERS_PER_IDLE = 4;
-
     static Standing of(Load own, Collection<Load> others) {
       if (holdsForMost(others, own::isClearlyLessSteadyThan)) {
         return LESS_STEADY;
-      } else if (own.ioShare() > ROOMY_SHARE
-          && OTHERS_PER_IDLE * count(others, other -> 2 * other.ioShare() < own.ioShare())
-              > others.size()) {
-        return MUCH_FULLER;
       }
       return own.ioShare() > ROOMY_SHARE
               && holdsForMost(others, other -> own.ioShare() > other.ioShare() + FULLER_BY)
@@ -53,11 +44,7 @@ public interface HttpLoad {
     }
 
     private static boolean holdsForMost(Collection<Load> others, Predicate<Load> isBetter) {
-      return 2 * count(others, isBetter) > others.size();
-    }
-
-    private static long count(Collection<Load> others, Predicate<Load> isBetter) {
-      return others.stream().filter(Load::open).filter(isBetter).count();
+      return 2 * others.stream().filter(Load::open).filter(isBetter).count() > others.size();
     }
   }
 

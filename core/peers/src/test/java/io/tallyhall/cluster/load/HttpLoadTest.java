@@ -27,15 +27,6 @@ class HttpLoadTest {
   }
 
   @Test
-  void aBusyNodeSendsCallersAwayOnceAZoneIsBackWithNone() {
-    Load idle = node(0.02, 0);
-
-    assertThat(Standing.of(USUAL, List.of(USUAL, USUAL, idle))).isEqualTo(Standing.MUCH_FULLER);
-    assertThat(Standing.of(USUAL, List.of(USUAL, USUAL, USUAL, USUAL, idle)))
-        .isEqualTo(Standing.AS_WELL);
-  }
-
-  @Test
   void aNodeWithRoomKeepsItsCallersHoweverIdleTheOthersAre() {
     assertThat(Standing.of(node(0.02, 0.4), List.of(node(0, 0)))).isEqualTo(Standing.AS_WELL);
   }
