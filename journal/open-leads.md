@@ -12,6 +12,14 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 - The upgrade's history check failed once in CI, in a row that is not known, and passed in every later run. ([story](upgrade-check-failed-once.md))
 - A final row's `credit_left` or `credit_expired` can be off beside a hold that outlasts a whole later period, an expiry in an unreadable period, or refunded room before a replacement. ([story](what-paid.md))
 - By reading, a salvage that loses a slice loses its `history` totals, and its subjects' overrides from before the logs, and names only its usage.
+- In one run of `bench/overload/run`, a cell's usage was 104 above what was heard or in doubt. The judge shares one workspace among its rounds, so late calls of the round before would explain it. That was not traced, and two reruns had no excess.
+- In seed 9001 near `39fe37cf3`, a subject's sliding window read 18 after a salvage, where its logged keys had 27 or more. It was not traced.
+- A restore drops the numbers of refused growths, so a late copy that reaches the restored cluster grows its hold.
+- With `restore --limits`, a new customer with no billed work goes without the default plan, unnamed, if its rows differ from that plan's.
+- A key that is used again with other `if_limits` replays its first answer, and gets no `mismatch`.
+- By reading, the work that alerts count as taken over is too small if a limit that a PUT replaced comes back after two others had work in its period.
+- Python loses its estimates if an exit hook from before its import calls `os.exec*`, or if the program keeps the result of `gc.get_objects()`.
+- By reading, a kill between a slow take-back's release and its record can find nothing in the spool, in Python and Java.
 
 ### Memory and waiting
 
@@ -27,6 +35,11 @@ Models saw these, or found them by reading, while they fixed other bugs. None ha
 - In the drill `failover`, beside another drill, a restarted node once took 34 s to be ready, where 5 s is usual. ([runs](prices-and-drills.md#on-real-processes))
 - Placement misses the bounds of two of its tests narrowly in some runs. ([story](bugs/split-into-one-keeps-servers.md))
 - No range merges on a node that is kept from running, so the upgrade's check fails on a very crowded machine.
+- While many HTTP callers hang up and connect again, health probes and admin calls on new connections time out. ([story](retry-storm.md))
+- Among 1,600 or more overfull nodes in the model, `status` is inexact for over 10 s after a zone's cut or return, and is then mostly marked `stale`. ([story](control-plane-under-load.md))
+- If home's pool lacks the amount and usage does not prove a later limit full, a split workspace's denial takes a claim, which it did not in 0.8.0.
+- Two of 1,500 new seeds stalled near `a55f68fb3`. In 1799700511, a range waited for a member that was gone. In 1799700629, a backup waited for a recount, which waited for a range that a planted bug had stopped.
+- Two excuses of the simulation are too wide: any range that is sealed for a stopped one, and the wait of `FolderCopies` for a retirement.
 
 ## Possible losses and wrong answers
 

@@ -73,7 +73,7 @@ On one shared core it is nearly always true, since turns get smaller as the load
 
 A trace of the last showed a node that was full only now and then, and so never reached the floor. Learning while nothing is full came after it.
 
-On 24 servers, with HTTP batches at 285,000 a second, the usual p99 was 52 ms with the intake and 66 without, in one run each. After a zone's cut the other two zones kept all callers, and tipped over in both builds. A node now also sends callers on when a quarter of its peers have far more room.
+On 24 servers, with HTTP batches at 285,000 a second, the usual p99 was 52 ms with the intake and 66 without, in one run each. After a zone's cut the other two zones kept all callers, and tipped over in both builds. Sending callers on when a quarter of a node's peers have far more room [gained nothing there](limits-of-0.9.md#http-batches-and-a-zones-cut-on-24-servers-missed), and is now `experiments/callers-follow-room.patch`.
 
 ## The binary protocol
 
